@@ -541,6 +541,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N750: an attester that was behind signed no checkpoint with a token's deposit](N750-lagging-attester-refused-tokens.md)
 - [N751: payments went on however far the attesters fell behind](N751-curfew-missed-slow-attesters.md)
 - [N752: `rotate --cancel` reported success and cancelled nothing](N752-old-receipt-cancelled-nothing.md)
+- [N881 and N920 to N923: gaps in the bridge with no state (N921 in part)](N920-to-N923-stateless-bridge-review.md)
 - [N753: `withdraw --force` reported success for an exit that could not run](N753-forced-exit-behind-a-stale-node.md)
 - [N785: a refunded payment ran after its signed expiry](N785-competitor-outlives-its-expiry.md)
 - [N786: `check` did not judge a failed entry that was redone twice](N786-twice-redone-failed-entry.md)

@@ -36,4 +36,9 @@ impl Folder {
     pub async fn list(&self, folder: &str) -> Result<Entries, ArchiveError> {
         self.0.list(&folder.into()).await
     }
+
+    /// Whether a folder has an object whose name sorts after this one.
+    pub async fn has_after(&self, folder: &str, name: &str) -> Result<bool, ArchiveError> {
+        Ok(!self.0.page(&folder.into(), &name.into(), 1).await?.is_empty())
+    }
 }

@@ -3,7 +3,7 @@
 //! | GET | Reply |
 //! |---|---|
 //! | `/slot` | The newest final slot that it has verified |
-//! | `/record` | That slot, and its record's hash |
+//! | `/record` | The newest slot that it can come to sign while no node runs, and its record's hash |
 //! | `/message/<hash>` | The message that led to this hash of the queue, after the hash before it, or null |
 //! | `/metrics` | What its [`Watch`] has seen |
 //! | `/veto` | Its signature against the last checkpoint that it vetoed, or null |
@@ -69,6 +69,7 @@ impl Attester {
                 get(move || std::future::ready(json!(*objector.verdict.signature.lock()).to_string())),
             )
             .route("/record", get(|desk, client| answer(desk, client, Self::record)))
+            .with_state(Desk::new(&attester, 1))
             .route(
                 "/message/{hash}",
                 get(|desk, client, Path(hash)| {
@@ -87,7 +88,7 @@ impl Attester {
     }
 
     fn newest(&self) -> Result<Slot> {
-        Ok(self.record()?.0)
+        Ok(self.history.newest()?.slot)
     }
 
     /// In seconds, from the slot's end to the start of the newest. So an outage alone makes no slot old.
@@ -100,7 +101,7 @@ impl Attester {
     }
 
     fn record(&self) -> Result<(Slot, B256)> {
-        self.history.newest().map(|newest| (newest.slot, newest.hash))
+        self.history.furthest().map(|furthest| (furthest.slot, furthest.hash))
     }
 
     /// What a final slot's checkpoint is if no exit is owed.

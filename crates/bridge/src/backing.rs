@@ -11,7 +11,10 @@ use alloy_eips::BlockNumberOrTag::Latest;
 use alloy_primitives::{Address, B256, U256, b256, keccak256};
 use alloy_sol_types::{SolCall, SolValue};
 use flotilla_machine::proxy_of;
-use flotilla_protocol::{Account, Chain, ChainSet, Key, MAX_CHAINS, Params, Value, genesis::Genesis};
+use flotilla_protocol::{
+    Account, Chain, ChainSet, Key, MAX_CHAINS, Params, Value,
+    genesis::{CREATE2_FACTORY, Genesis, GenesisAccount},
+};
 use serde_json::json;
 use std::{collections::HashSet, sync::OnceLock};
 
@@ -21,6 +24,9 @@ const BRIDGE_CODES: [B256; 3] = [
     b256!("0xa9186df9ea4cff08f76c2a8cd8537b2e0e90a77e919c0891f4eab9c4afbfa14f"),
     b256!("0xaa2dcadf0c0eed272b6fc55b7f21b3bc1df559647eb24b0d2c289f2bed5c2533"),
 ];
+/// The hash of a wrapped token's code, which anyone can deploy at the token's address on any EVM chain.
+pub(crate) const WRAPPED_CODE: B256 =
+    b256!("0x51a1384a828e6b96f353233d353355f0579ad0dd253054c6aff679ce505069a8");
 const QUEUE_HASH_SLOT: U256 = U256::from_limbs([2, 0, 0, 0]);
 const MAINNET: u64 = 1;
 
@@ -40,6 +46,16 @@ pub enum Unbacked {
         "chain 1's import has an account at the bridge's address, {BRIDGE}. Import it again --without that"
     )]
     Occupied,
+    #[error(
+        "chain {0}'s import has a wrapped token, whose first deposit would stop all checkpoints. Import it again \
+         --without each account whose codeHash is {WRAPPED_CODE}"
+    )]
+    Wrapped(Chain),
+    #[error(
+        "chain {0}'s import has an account with no code at {CREATE2_FACTORY}, so no token could be deposited there. \
+         Import it again --without that"
+    )]
+    NoFactory(Chain),
     #[error("genesis gives the bridge storage that its constructor does not")]
     Storage,
     #[error("genesis has a contract at the bridge's proxy, which could mint any token")]
@@ -55,7 +71,7 @@ pub struct Backing {
     imports: Option<Imports>,
     bridge: Contract,
     proxy: Address,
-    /// All that are listed with code or a nonce, on any chain.
+    /// All that are listed with code or a nonce, on any chain, but wrapped tokens with no storage.
     contracts: HashSet<Address>,
     has_passed: OnceLock<()>,
 }
@@ -68,12 +84,20 @@ impl Backing {
         let supplies = genesis.imported.values().map(|imported| imported.supply);
         let (mut coin, mut contracts) = (supplies.fold(U256::ZERO, U256::saturating_add), HashSet::new());
         for chain in params.all_chains().iter() {
+            let is_empty_token =
+                |it: &GenesisAccount| it.storage.is_empty() && keccak256(&it.code) == WRAPPED_CODE;
+            let empty_tokens: HashSet<_> = genesis
+                .listed(chain)
+                .filter(|(_, it)| is_empty_token(it))
+                .map(|(address, _)| *address)
+                .collect();
             for (key, value) in genesis.state(chain) {
                 if let Key::Account(address) = key
                     && (chain, address) != (HOME, BRIDGE)
                 {
                     coin = coin.saturating_add(value.as_account().balance);
-                    contracts.extend(is_contract(&value).then_some(address));
+                    contracts
+                        .extend((is_contract(&value) && !empty_tokens.contains(&address)).then_some(address));
                 }
             }
         }
@@ -85,6 +109,12 @@ impl Backing {
             contracts,
             has_passed: OnceLock::new(),
         }
+    }
+
+    /// For a genesis that can still be changed.
+    pub fn check_new(&self, deployment: &Deployment) -> Result<()> {
+        self.imports.iter().try_for_each(Imports::check_usable)?;
+        self.check(deployment)
     }
 
     /// All but tokens, whose wrapped addresses look like any other until they are deposited.

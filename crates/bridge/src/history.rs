@@ -36,6 +36,11 @@ pub trait History: Send + Sync {
 
     fn newest(&self) -> Result<Sealed>;
 
+    /// The newest that it can ever sign, while no node runs. A restore must keep it.
+    fn furthest(&self) -> Result<Sealed> {
+        self.newest()
+    }
+
     fn slot(&self, slot: Slot) -> Result<Sealed>;
 
     /// Calls the bridge at the end of a slot.

@@ -3,10 +3,16 @@
 //! Their objects have the hashes of keys, and not the keys. So nothing in them shows storage that was planted under a
 //! token's address or the bridge's, and each attester must make them again from the dump. That also proves their supply.
 
-use crate::{Error, Result, backing::Unbacked};
+use crate::{
+    Error, Result,
+    backing::{Unbacked, WRAPPED_CODE},
+};
 use alloy_primitives::Address;
 use flotilla_import::Store;
-use flotilla_protocol::{Chain, ChainSet, Value, codec, genesis::ImportedChain};
+use flotilla_protocol::{
+    Chain, ChainSet, Key, Value, codec,
+    genesis::{CREATE2_FACTORY, ImportedChain},
+};
 use std::{
     collections::BTreeMap,
     fs::{self, File},
@@ -55,6 +61,25 @@ impl Imports {
             .map_or(Ok(()), |(chain, _)| Err(Unbacked::Unchecked(*chain).into()))
     }
 
+    fn value(&self, chain: Chain, key: Key) -> Result<Value> {
+        Ok(self.store.value(chain, &self.store.manifest(chain, self.chains[&chain].manifest)?, key)?)
+    }
+
+    /// Refuses what anyone could have done to an old chain, and which would spoil the bridge only once it had deposits.
+    pub(crate) fn check_usable(&self) -> Result<()> {
+        for &chain in self.chains.keys() {
+            // No lookup shows whether it has balances, so attesters could sign for no deposit of its token.
+            if self.value(chain, Key::Code(WRAPPED_CODE))? != Value::Absent {
+                Err(Unbacked::Wrapped(chain))?;
+            }
+            let factory = self.value(chain, Key::Account(CREATE2_FACTORY))?;
+            if factory != Value::Absent && factory.as_account().code_hash.is_none() {
+                Err(Unbacked::NoFactory(chain))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Whether one of these chains has such an account at the address. An address must always have the same test.
     pub(crate) fn has(
         &self,
@@ -67,11 +92,7 @@ impl Imports {
             if self.is_noted(&name) {
                 continue;
             }
-            if is_such(&self.store.account(
-                chain,
-                &self.store.manifest(chain, imported.manifest)?,
-                address,
-            )?) {
+            if is_such(&self.value(chain, Key::Account(address))?) {
                 return Ok(true);
             }
             self.notes.iter().try_for_each(|folder| note(folder, &name))?;

@@ -160,6 +160,8 @@ pub enum Error {
     Disputed,
     #[error("this attester had not yet seen an exit at slot {0}. Ask for a later one")]
     Unwatched(Slot),
+    #[error("this attester has not verified the exports after slot {0}, and may yet sign them")]
+    Unverified(Slot),
     #[error("the gateway's proof does not lead to this attester's root")]
     FalseProof,
     #[error("cannot start from the last checkpoint: {0}")]

@@ -52,6 +52,10 @@ impl Feed {
         if slot < first { Err(Error::Expired { slot, first }) } else { Ok(()) }
     }
 
+    pub fn has_after(&self, slot: Slot) -> Result<bool> {
+        self.runtime.block_on(self.exports.has_after(slot))
+    }
+
     /// `None` only if the store has no later slot either.
     pub fn unless_past_end(&mut self, slot: Slot) -> Result<Option<Export>> {
         if let Some(export) = self.get(slot)? {

@@ -136,6 +136,11 @@ impl Exports {
         self.numbers_in(SLOTS).await
     }
 
+    /// Whether any later slot has an object.
+    pub async fn has_after(&self, slot: Slot) -> Result<bool> {
+        Ok(self.folder.has_after(SLOTS, &name_in(SLOTS, slot)).await?)
+    }
+
     /// The first slot that is kept.
     pub async fn first(&self) -> Result<Slot> {
         Ok(self.numbers_in(FIRST).await?.pop_last().unwrap_or(0).max(1))

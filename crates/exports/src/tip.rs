@@ -1,7 +1,7 @@
 //! All that an auditor keeps of a network, and how one export moves it on. There is no I/O here.
 
 use crate::{Error, envelope};
-use alloy_primitives::{B256, TxHash};
+use alloy_primitives::{B256, TxHash, keccak256};
 use flotilla_machine::{Access, Machine};
 use flotilla_protocol::{Account, Chain, Entry, Key, Params, RecordHash, RecordHeader, Shard, Slot, Value};
 use flotilla_verifier::{Export, ExportError, Recovery, Witnessed, replay_chain_observed};
@@ -62,6 +62,11 @@ impl Tip {
 
     pub fn slot(&self) -> Slot {
         self.header.slot()
+    }
+
+    /// The hash of every chain's root, as a checkpoint has it. The record's hash does not cover them.
+    pub fn state_roots(&self) -> B256 {
+        keccak256(self.roots.concat())
     }
 
     /// Replays the next slot, and reports the keys in it that are `watched`.

@@ -11,9 +11,9 @@ use flotilla_protocol::{
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 impl Store {
-    /// An imported account, which is absent if the import has none there.
-    pub fn account(&self, chain: Chain, manifest: &Manifest, address: Address) -> Result<Value> {
-        let path = Key::Account(address).path();
+    /// What an import has at a key.
+    pub fn value(&self, chain: Chain, manifest: &Manifest, key: Key) -> Result<Value> {
+        let path = key.path();
         let piece =
             self.leaves(chain, Vec::from_iter(manifest.piece_for(&path).copied())).next().transpose()?;
         Ok(piece.and_then(|piece| Indexed::new(piece).get(&path)).unwrap_or_default())

@@ -128,7 +128,7 @@ pub enum Refusal {
     LacksAttested(Point, String),
     #[error(
         "not all five attesters say what they may have signed, so users could withdraw the same money twice. Start them \
-         with their data, or have the portal's owner pause it, and wait until Ethereum has finalized that"
+         with their data and let them catch up, or have the portal's owner pause it, and wait until Ethereum has finalized that"
     )]
     UnknownSignatures,
 }

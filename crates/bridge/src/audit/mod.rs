@@ -15,7 +15,7 @@ use crate::{
     watch::repeat,
 };
 use alloy_eips::BlockNumberOrTag::Finalized;
-use alloy_primitives::{Address, Bytes, keccak256};
+use alloy_primitives::{Address, Bytes};
 use flotilla_exports::{Feed, Tip, Touched, Verified};
 use flotilla_protocol::{
     Account, Chain, Key, MAX_SHARD_BITS, Params, Shard, Slot, Transaction, Value, genesis::Genesis,
@@ -36,6 +36,8 @@ pub struct Audit {
     contract: Contract,
     /// Its proofs need no trust. Its word can only hold signatures back.
     gateway: String,
+    /// Only to see whether there is more to verify.
+    exports: Feed,
     first: Slot,
     tip: Mutex<Tip>,
     watches: Mutex<Watches>,
@@ -61,7 +63,7 @@ impl Deployment {
             return Err(Error::NoStart("it owes an exit, whose failed entry this attester would not see"));
         }
         let tip = Tip::claimed_by(&feed.wait_for(params.first_block.nearest_slot(number))?);
-        let is_posted = tip.header.hash() == hash && keccak256(tip.roots.concat()) == posted.state_roots;
+        let is_posted = tip.header.hash() == hash && tip.state_roots() == posted.state_roots;
         is_posted.then_some(tip).ok_or(Error::NoStart("the export of its slot differs from it"))
     }
 }
@@ -73,6 +75,7 @@ impl Audit {
         genesis: &Genesis,
         params: Params,
         gateway: String,
+        exports: Feed,
         start: impl FnOnce() -> Result<Tip, E>,
     ) -> Result<Self, E> {
         let (notes, contract) = (Notes::open(dir, params.clone())?, Contract::of(genesis, &params));
@@ -89,7 +92,7 @@ impl Audit {
         };
         let standing = Mutex::new(notes.standing()?);
         let watches = Mutex::new(Watches { accounts: notes.watched()?.into(), begun: tip.slot() });
-        Ok(Self { notes, params, contract, gateway, first, tip: Mutex::new(tip), watches, standing })
+        Ok(Self { notes, params, contract, gateway, exports, first, tip: Mutex::new(tip), watches, standing })
     }
 
     /// Blocks until the store fails, or an export that it needs is gone for good.
@@ -249,6 +252,12 @@ impl History for Audit {
 
     fn newest(&self) -> Result<Sealed> {
         self.sealed(self.newest_released()?)
+    }
+
+    /// Once its gateway is silent it signs whatever it has verified, and it goes on verifying with no node.
+    fn furthest(&self) -> Result<Sealed> {
+        let tip = self.tip.lock().slot();
+        if self.exports.has_after(tip)? { Err(Error::Unverified(self.number(tip))) } else { self.sealed(tip) }
     }
 
     fn slot(&self, number: Slot) -> Result<Sealed> {

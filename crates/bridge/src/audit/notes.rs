@@ -10,7 +10,7 @@
 //! | `f`, hash | A failed entry, and its slot |
 
 use crate::{Error, Result, history::Sealed};
-use alloy_primitives::{TxHash, keccak256};
+use alloy_primitives::TxHash;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode};
 use flotilla_exports::{FailedEntry, Tip};
 use flotilla_protocol::{Chain, Key, Params, Slot, Value, codec};
@@ -117,7 +117,7 @@ impl Batch<'_> {
             slot: params.first_block.number(tip.slot()),
             hash: header.hash(),
             timestamp: header.env.timestamp,
-            state_roots: keccak256(tip.roots.concat()),
+            state_roots: tip.state_roots(),
         };
         self.put(slot_key(tip.slot()), &sealed);
         self.put(b"t".into(), &(VERSION, first, tip.to_bytes(params)));

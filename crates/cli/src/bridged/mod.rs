@@ -136,7 +136,7 @@ pub fn add_to(
         replaced.is_none() && !genesis.alloc.contains_key(&BRIDGE),
         "--alloc lists the bridge's address, {BRIDGE}"
     );
-    Ok(backing(genesis, cluster, is_test_network, None)?.check(&deployment)?)
+    Ok(backing(genesis, cluster, is_test_network, None)?.check_new(&deployment)?)
 }
 
 /// Where an attester with this data directory notes what it has checked of imported chains.

@@ -85,7 +85,7 @@ fn verify_all(args: &Args, dir: Option<ClusterDir>, exports: Exports) -> Result<
             Err(wrong) => return Err(verdict(anyhow!(wrong).context(place()))),
         };
         // A crash may repeat a line, and never drops one.
-        report(&export, None);
+        report(&export, None, Some(tip.state_roots()));
         save(&tip)?;
     }
 }
@@ -101,7 +101,7 @@ fn first_tip(args: &Args, dir: Option<ClusterDir>, exports: &Exports, feed: &mut
     if let Some(number) = args.trust_slot {
         let export = feed.unless_past_end(recorded_slot(params, number)?)?;
         let tip = Tip::claimed_by(&export.with_context(|| format!("slot {number} is not published yet"))?);
-        eprintln!("Trusting slot {number}, record {}.", tip.header.hash());
+        eprintln!("Trusting slot {number}, roots {}, record {}.", tip.state_roots(), tip.header.hash());
         return Ok(tip);
     }
     let first = params.first_block.number(Handle::current().block_on(exports.first())?);

@@ -3,6 +3,7 @@
 
 use super::audit;
 use crate::{export_dir, export_rpc};
+use alloy_primitives::B256;
 use anyhow::{Context, Result, ensure};
 use flotilla_protocol::{Chain, Slot, codec::DecodeError};
 use flotilla_trie::WitnessError;
@@ -65,18 +66,19 @@ pub fn run(Args { export, gateway, slot, rebuild, chain, audit }: Args) -> Resul
     chain
         .map_or_else(|| export.verify(), |chain| export.verify_chain(chain))
         .map_err(|error| verdict(error.into()))?;
-    report(&export, chain);
+    report(&export, chain, None);
     Ok(())
 }
 
-pub fn report(export: &Export, chain: Option<Chain>) {
+pub fn report(export: &Export, chain: Option<Chain>, roots: Option<B256>) {
     let header = &export.record.header;
     let (scope, transactions) = match chain {
         Some(chain) => (format!("chain {chain}"), header.blocks[chain.index()].totals.listed),
         None => (format!("{} chains", header.blocks.len()), header.transactions()),
     };
+    let roots = roots.map_or(String::new(), |roots| format!(", roots {roots}"));
     println!(
-        "valid: slot {}, {transactions} transactions on {scope}, record {}",
+        "valid: slot {}, {transactions} transactions on {scope}{roots}, record {}",
         export.trusted.params.first_block.number(header.slot()),
         header.hash()
     );

@@ -4,7 +4,7 @@ use crate::{
     harness::{Cluster, Follower, Restarted, exits, flotilla, slot_of, until},
     import::{VAULT, accounts, dump, import},
 };
-use alloy_primitives::{Address, B256, U256};
+use alloy_primitives::{Address, B256, U256, keccak256};
 use flotilla_archive::Folder;
 use flotilla_exports::Exports;
 use flotilla_load::{dev_accounts, keys::Signer, traffic::Unsigned};
@@ -310,6 +310,11 @@ fn a_gap_is_filled_from_the_archive_and_old_exports_expire() {
         Running::start(rig.verify(&["--follow", "--trust-slot", &newest.to_string()]), &rig.path("late.log"));
     late.verifies(newest + 1);
     assert_eq!(reported(&late.printed())[0].0, newest + 1);
+    // A true record can come with false roots, so both auditors must name those too.
+    let Export { trusted, .. } = rig.export(newest);
+    let roots = keccak256(Vec::from_iter(trusted.roots.values().map(|roots| roots.after)).concat());
+    let hashes = format!("roots {roots}, record {}", trusted.record_hash);
+    assert!(late.printed().contains(&hashes) && auditor.printed().contains(&hashes));
 }
 
 #[test]

@@ -13,7 +13,7 @@ mod words;
 
 pub use words::Words;
 
-use crate::{Error, Result};
+use crate::{Error, Exports, Result};
 use alloy_primitives::B256;
 use backon::{ExponentialBuilder, Retryable};
 use bytes::Bytes;
@@ -23,8 +23,8 @@ use flotilla_protocol::{
     Chain, ChainRoots, Key, Params, Record, Shard, Slot, SlotInfo, genesis::GenesisState,
 };
 use flotilla_trie::{Accesses, Section, combine, witness};
-use flotilla_verifier::Block;
-use futures::future::try_join_all;
+use flotilla_verifier::{Block, Export, RootPair};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use part::Part;
 use parts::{Layout, Parts};
@@ -48,6 +48,8 @@ const RETRIES: ExponentialBuilder =
 
 pub struct Past {
     archive: Archive,
+    /// For records that the archive lacks.
+    exports: Option<Exports>,
     params: Params,
     /// It is loaded only if some shard has no snapshot.
     source: Box<dyn Source>,
@@ -92,6 +94,13 @@ async fn patiently<T, F: Future<Output = Result<T, ArchiveError>>>(read: impl Fn
     Ok(read.retry(RETRIES).sleep(sleep).when(ArchiveError::may_pass).await?)
 }
 
+/// It has no shard's root, so a proof loads the whole chain.
+fn info_of(Export { trusted, record, .. }: Export) -> SlotInfo {
+    let roots = |RootPair { before, after }| ChainRoots { before, after, shards: Vec::new() };
+    let roots = Some(trusted.roots.into_values().map(roots).collect());
+    SlotInfo { header: record.header, roots, is_final: true }
+}
+
 impl Past {
     /// `scratch` needs room for one chain's writes since its snapshots. The runtime must have threads of its own.
     pub fn new(
@@ -102,12 +111,27 @@ impl Past {
         runtime: Handle,
     ) -> Self {
         let (source, genesis) = (Box::new(genesis), Mutex::default());
-        Self { archive, params, source, genesis, scratch, runtime, part_bytes: PART_BYTES }
+        Self { archive, exports: None, params, source, genesis, scratch, runtime, part_bytes: PART_BYTES }
+    }
+
+    /// A slot is published before it is archived, so the archive of a network that has died may lack the last ones.
+    pub fn with_exports(self, exports: Option<Exports>) -> Self {
+        Self { exports, ..self }
     }
 
     /// It may be of any history.
     pub fn info(&self, slot: Slot) -> Result<SlotInfo> {
-        self.runtime.block_on(patiently(|| self.archive.info(slot)))
+        self.or_exported(slot, self.runtime.block_on(patiently(|| self.archive.info(slot))), info_of)
+    }
+
+    fn or_exported<T>(&self, slot: Slot, archived: Result<T>, take: impl FnOnce(Export) -> T) -> Result<T> {
+        let (Err(Error::Store(cause)), Some(exports)) = (&archived, &self.exports) else { return archived };
+        if !cause.is_loss() {
+            return archived;
+        }
+        let may_pass = |error: &Error| matches!(error, Error::Store(cause) if cause.may_pass());
+        let export = (|| exports.get(slot)).retry(RETRIES).sleep(sleep).when(may_pass);
+        self.runtime.block_on(export)?.map(take).map_or(archived, Ok)
     }
 
     /// Each shard's witness of one key after a slot, whose roots these are. Only the key's own shard is loaded.
@@ -243,9 +267,14 @@ impl Past {
                 bytes = held.saturating_add(info.header.bytes(flotilla_protocol::ChainSet::only(chain)));
                 bytes >= BLOCK_BYTES_AT_ONCE
             }) {
-                if let ControlFlow::Break(found) =
-                    take(self.runtime.block_on(try_join_all(group.iter().map(&read)))?)?
-                {
+                let archived = self.runtime.block_on(join_all(group.iter().map(&read)));
+                let records = group.iter().zip(archived).map(|(info, record)| {
+                    self.or_exported(info.header.slot(), record, |Export { record, .. }| Record {
+                        blocks: [(chain, record.blocks.get(&chain).cloned().unwrap_or_default())].into(),
+                        header: record.header,
+                    })
+                });
+                if let ControlFlow::Break(found) = take(records.collect::<Result<_>>()?)? {
                     return Ok(Some(found));
                 }
             }
@@ -254,7 +283,8 @@ impl Past {
 
     /// Those of the next few slots.
     fn infos(&self, slots: impl Iterator<Item = Slot>) -> Result<Vec<SlotInfo>> {
-        let read = |slot| patiently(move || self.archive.info(slot));
-        self.runtime.block_on(try_join_all(slots.take(HEADERS_AT_ONCE).map(read)))
+        let read = async |slot| (slot, patiently(move || self.archive.info(slot)).await);
+        let archived = self.runtime.block_on(join_all(slots.take(HEADERS_AT_ONCE).map(read)));
+        archived.into_iter().map(|(slot, info)| self.or_exported(slot, info, info_of)).collect()
     }
 }

@@ -5,7 +5,7 @@ use crate::{cluster_dir::GenesisSource, scratch};
 use anyhow::{Context, Result};
 use flotilla_archive::{Archive, Folder, Location, S3Keys};
 use flotilla_bridge::{Archived, Deployment, Key};
-use flotilla_exports::Past;
+use flotilla_exports::{Exports, Past};
 use std::path::PathBuf;
 use tokio::runtime::Runtime;
 
@@ -14,6 +14,9 @@ pub struct FromArchive {
     /// Read the checkpoint's state from this s3:// or file:// archive, and ask no node. DIR must also have config.toml, genesis.json and population.json
     #[arg(long, value_name = "URL", conflicts_with = "gateway")]
     archive: Option<String>,
+    /// Take the records that the archive lacks from what `flotilla publish` stored at this URL
+    #[arg(long, value_name = "URL", requires = "archive")]
+    exports: Option<String>,
     /// A directory with room for one shard's writes since its snapshot [default: $TMPDIR, or /var/tmp]
     #[arg(long, value_name = "DIR", requires = "archive")]
     scratch: Option<PathBuf>,
@@ -30,8 +33,10 @@ impl FromArchive {
         let params = dir.cluster()?.params;
         let archive = Archive::open(&urls, S3Keys::from_env(), &params)?;
         let genesis = GenesisSource(dir.clone(), runtime.clone());
+        let exports = self.exports.map(|url| Exports::of(&url, S3Keys::from_env(), params.clone()));
         let past =
-            Past::new(archive, params.clone(), genesis, scratch::or_default(self.scratch), runtime.clone());
+            Past::new(archive, params.clone(), genesis, scratch::or_default(self.scratch), runtime.clone())
+                .with_exports(exports.transpose()?);
         Ok((deployment.with_archive(Some(Archived::new(past, &dir.genesis()?, params))), key))
     }
 }

@@ -112,7 +112,8 @@ fn audit(
     gateway: String,
 ) -> Result<Running> {
     let dir = &args.signer.dir;
-    let mut feed = Feed::new(Exports::of(url, S3Keys::from_env(), params.clone())?, Handle::current());
+    let exports = Exports::of(url, S3Keys::from_env(), params.clone())?;
+    let [mut feed, exports] = [exports.clone(), exports].map(|exports| Feed::new(exports, Handle::current()));
     let start = || {
         if args.from_checkpoint {
             return Ok(deployment.checkpointed_tip(params, &mut feed)?);
@@ -121,8 +122,14 @@ fn audit(
             (dir.genesis_state(params.all_chains())?, scratch::or_default(args.scratch.clone()));
         anyhow::Ok(Tip::genesis(params, genesis_roots(&*genesis, params, &scratch)?))
     };
-    let audit =
-        Arc::new(Audit::open(&args.data_dir.join("audit"), &dir.genesis()?, params.clone(), gateway, start)?);
+    let audit = Arc::new(Audit::open(
+        &args.data_dir.join("audit"),
+        &dir.genesis()?,
+        params.clone(),
+        gateway,
+        exports,
+        start,
+    )?);
     let history = audit.clone();
     let following = spawn_blocking(move || audit.follow(feed));
     let running = async {
