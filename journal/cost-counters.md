@@ -25,3 +25,15 @@ Seed 0 had a quarter fewer messages from chain nodes, and 12% more hashing and c
 - Time: cache misses, waits for locks, and computing that allocates, copies and hashes nothing, such as the EVM's.
 - Single Keccak hashes, which go straight to the library, and copies that the compiler inlines.
 - The load is a quarter of the peak and lasts one slot, so frames are small and the log's idle work weighs too much. Compare figures with each other, and not with a real cluster's.
+
+## The counts rose with the new send path
+
+The shares, the turns, the ordered stream and the window were recorded together. Only the shares were [counted alone](shares.md#what-it-costs), and they explain most of the log's rise and of the builders' bytes. The gateways' rise is not explained. More and smaller frames and batches are the likely cause, since stages no longer wait to gather them.
+
+| A transaction, before and after | Allocations | Messages | Bytes sent | KB copied |
+|---|---|---|---|---|
+| Builders | 83, 93 | 0.40, 0.50 | 757, 1,167 | 63, 74 |
+| Gateways | 110, 133 | 0.38, 0.52 | 569, 578 | 113, 123 |
+| The log | 227, 303 | 2.66, 3.89 | 5,894, 8,774 | 205, 270 |
+| Chain nodes | 67, 72 | 0.20, 0.22 | 710, 732 | 48, 49 |
+| Verifiers | 80, 83 | 0.05, 0.05 | 20, 21 | 58, 57 |
