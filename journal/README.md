@@ -93,6 +93,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Relayed bodies and pushed commits](relays-and-pushes.md)
 - [Slow holders, and the commit's chain of waits](slow-holders.md)
 - [Coded shares to every voter](shares.md). It replaces the uploads of the last two entries.
+- [The new send path on one machine](new-path-on-one-machine.md)
 - [The new send path on separate machines](shares-on-machines.md)
 - [Why log nodes outgrew their cache](log-memory.md)
 - [Voters that come back with an empty or old disk](log-old-disks.md)
