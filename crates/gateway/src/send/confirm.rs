@@ -34,9 +34,14 @@ impl Unconfirmed {
         for ((waiters, origin), receipt) in receipts.extract_if(.., |_| is_planted(Bug::StaleConfirmation)) {
             waiters.tell(Outcome::Executed(receipt.into(), origin));
         }
-        if let Some(Confirmed { branch, as_of }) = confirmed.filter(|it| it.as_of.elapsed() <= FRESH_PUSH) {
-            let stands = |((waiters, _), receipt): &mut ((Waiters, Origin), Placed)| {
-                waiters.newest < Some(as_of) && receipt.block().branch == branch
+        if let Some(Confirmed { branch, as_of }) =
+            confirmed.filter(|it| it.as_of.elapsed() <= limits::FOLLOWER_LAG / 2)
+        {
+            let is_fresh = as_of.elapsed() <= FRESH_PUSH;
+            let stands = |((waiters, origin), receipt): &mut ((Waiters, Origin), Placed)| {
+                // The request's own copy was committed after it came, so its branch stood then.
+                let is_own = *origin == Origin::Here && !waiters.were_joined;
+                (is_own || is_fresh && waiters.newest < Some(as_of)) && receipt.block().branch == branch
             };
             for ((waiters, origin), receipt) in receipts.extract_if(.., stands) {
                 waiters.tell(Outcome::Executed(receipt.into(), origin));
@@ -94,7 +99,7 @@ mod tests {
             let (mut outcome, as_of) = (waiters.add(), Instant::now() + Duration::from_millis(after_ms));
             tokio::time::sleep_until(as_of + age).await;
             Unconfirmed::default()
-                .add(vec![((waiters, Origin::Here), receipt)], Some(Confirmed { branch, as_of }));
+                .add(vec![((waiters, Origin::Elsewhere), receipt)], Some(Confirmed { branch, as_of }));
             matches!(outcome.try_recv(), Ok(Outcome::Executed(..)))
         };
         let (recent, old) = (FRESH_PUSH / 2, FRESH_PUSH * 2);

@@ -28,6 +28,7 @@ mod scrub;
 mod seals;
 mod sequence;
 mod store;
+mod stream;
 mod time;
 mod trimmer;
 mod trust;
@@ -209,6 +210,7 @@ async fn start(node: &Node, host: Host, serve: Serve<'_>) -> Result<(), Error> {
         votes: false.into(),
         arrivals: Default::default(),
         extracts: Default::default(),
+        voter: Default::default(),
         assembler: Default::default(),
         pacer: pacer::Pacer::new(),
         log: LogClient::of(node),
@@ -216,9 +218,11 @@ async fn start(node: &Node, host: Host, serve: Serve<'_>) -> Result<(), Error> {
     shelves.log.report_round_trips();
     let (voter, running) =
         Voter::open(node, &host, store, shelves.log.clone(), hangs.clone(), Halt(halt)).await?;
+    shelves.voter.get_or_init(|| voter.clone());
     let ancestry = |archive| ancestry::Ancestry::new(archive, voter.feed.clone(), shelves.store.clone());
     let ancestry = host.archive.clone().map(ancestry).map(Arc::new);
     let router = raft::routes(routes::of_store(Router::new(), shelves.clone()), &voter);
+    let router = stream::routes(router, &voter);
     let router = routes::of_voter(router, voter.clone(), shelves.clone(), ancestry.clone());
     let mut tasks = JoinSet::new();
     tasks.spawn(running);

@@ -2,7 +2,7 @@
 //!
 //! So whoever is sent an entry can get its body from the sender, and no leader ever has to drop a frame.
 
-use super::{Voter, sequence::Sequence, store::Store};
+use super::{Voter, routes::write_once, sequence::Sequence, store::Store, stream};
 use flotilla_log::{
     client::crossing_time,
     ledger::{Command, Outcome, Rejection},
@@ -40,13 +40,13 @@ impl Proposer {
         self.arrivals.reaches(earlier, OVERTAKEN_WAIT).await;
     }
 
-    /// `last` is the place of the command's last item. `write` must give Raft the command at its first poll.
-    pub async fn propose<F: Future<Output = Result<Outcome, NotLeader>>>(
+    /// `last` is the place of the command's last item.
+    pub async fn propose(
         &self,
         voter: &Voter,
+        author: &str,
         last: ItemPlace,
         command: Command,
-        write: impl FnOnce(Command) -> F,
     ) -> Result<Outcome, NotLeader> {
         let frames = Vec::from_iter(command.frames().map(FrameHeader::hash));
         let bytes = command.frames().map(FrameHeader::body_bytes).fold(0, u64::saturating_add);
@@ -65,6 +65,7 @@ impl Proposer {
             metrics::histogram!("flotilla_log_upload_seconds").record(arrived.elapsed());
             step(Step::Proposing);
         }
-        join(unconstrained(write(command)), async { drop(turn) }).await.0
+        let command = stream::leader::endorse(voter, author, command).await?;
+        join(unconstrained(write_once(voter, author, command)), async { drop(turn) }).await.0
     }
 }

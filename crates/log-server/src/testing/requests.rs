@@ -9,11 +9,12 @@ use flotilla_protocol::{ChainSet, Frame, rpc::Request};
 pub fn sample_requests(frame: &Frame) -> Vec<(&'static str, Bytes)> {
     let (hash, body) = (frame.header.hash(), Body::pack(frame).packed);
     let chains = ChainSet::from_iter(frame.header.parts.iter().map(|part| part.chain));
-    let shares = Share::coded(hash, &body, 3).into_iter().map(|share| sample(RelayShare(share)));
+    let shares = Share::coded(hash, &body, 3).into_iter().map(|share| sample(RelayShare(share, None)));
     let mark = tagged::decode(&tagged::encode(&hash)).expect("a mark is a hash");
     let others = [
         sample(PutShare {
             share: Share::whole(hash, &body),
+            offer: None,
             relay_to: vec![0, 1],
             is_for_followers: true,
             origins: Some(Default::default()),

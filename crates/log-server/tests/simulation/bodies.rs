@@ -156,7 +156,7 @@ fn bad_shares_are_stored_nowhere_and_only_delay_their_frame() {
         for (mut share, name) in shares.into_iter().zip(&logs) {
             share.bytes = vec![0xbd; share.bytes.len()].into();
             let relay_to = Vec::from_iter(0..logs.len() as u16);
-            let put = PutShare { share, relay_to, is_for_followers: true, origins: None };
+            let put = PutShare { share, offer: None, relay_to, is_for_followers: true, origins: None };
             let voter = faulty.peer(world.cluster.node(name).unwrap());
             voter.call(&put, Duration::from_secs(1)).await.unwrap().unwrap();
         }

@@ -9,7 +9,7 @@ use super::{LogClient, LogError, spread::spread, stores::Store};
 use crate::{
     body::{Body, MAX_FRAME_BYTES},
     ledger::{Applied, Command, Item, Rejection},
-    messages::{ItemPlace, PutBody, StoreError},
+    messages::{ItemPlace, Offer, PutBody, StoreError},
 };
 use bytes::Bytes;
 use flotilla_probe::{Step, step};
@@ -235,7 +235,7 @@ impl Pipeline {
                 input = inputs.recv(), if open.len() < WINDOW => match input {
                     None => return Ok(()),
                     Some(Input::Flush(done)) => flushes.push_back((taken, done)),
-                    Some(Input::Seal(item)) => open.push_back(Open { item, body: None }),
+                    Some(Input::Seal(item)) => open.push_back(Open { item: self.offer(item), body: None }),
                     Some(Input::Frame(frame, origins)) => open.push_back(self.send(&frame, origins, taken)?),
                 },
             }
@@ -249,9 +249,26 @@ impl Pipeline {
             return Err(AppendError::Invalid(format!("a frame may take {MAX_FRAME_BYTES} bytes")));
         }
         self.log.0.unfinal.lock().insert(hash, &body);
-        spread(&self.log, hash, &body.packed, &origins, turn, body.packed.len() >= self.smallest_coded);
-        let item = Item::SentFrame { header: frame.header.clone().into(), origins };
+        let item = Item::SentFrame { header: frame.header.clone().into(), origins: origins.clone() };
+        let offer = Offer(self.epoch, item.clone());
+        spread(
+            &self.log,
+            hash,
+            &body.packed,
+            (&offer, &origins),
+            turn,
+            body.packed.len() >= self.smallest_coded,
+        );
         Ok(Open { item, body: Some((hash, body.packed)) })
+    }
+
+    /// For a seal. No offer is repeated. A stream that misses an item is closed, and Raft then orders that.
+    fn offer(&self, item: Item) -> Item {
+        for voter in self.log.0.stores.all().iter().filter(|store| store.votes() && store.takes_more()) {
+            let (peer, offer) = (voter.peer.clone(), Offer(self.epoch, item.clone()));
+            tokio::spawn(async move { peer.call(&offer, STALL).await });
+        }
+        item
     }
 
     /// Sends the leader the whole bodies of these frames.
@@ -285,7 +302,9 @@ impl Pipeline {
         let (accepted, stopped, has_room) =
             match self.log.propose_after(after, Command::Append { epoch: self.epoch, items }).await {
                 Ok(Applied::Appended { accepted, stopped, has_room }) => (accepted, stopped, has_room),
-                Ok(_) | Err(LogError::Unavailable) => return Ok(Answer::Accepted(0)),
+                Ok(_) | Err(LogError::Unavailable | LogError::Refused(Rejection::OtherStream)) => {
+                    return Ok(Answer::Accepted(0));
+                }
                 Err(LogError::Refused(why @ (Rejection::Lacks(_) | Rejection::DisksFull))) => {
                     return Ok(Answer::Unready(why));
                 }

@@ -7,13 +7,14 @@
 
 use super::{
     LogClient, LogError, OtherHistory,
+    chosen::Chosen,
     early::{Early, listen_to_all},
     notices::Notices,
 };
 use crate::{
     body::Body,
     ledger::{FrameRef, Notice, RESTORE_STRIDE},
-    messages::{Cursor, Gap, Lead},
+    messages::{Acked, Cursor, FollowAcks, Gap, Lead},
 };
 use flotilla_protocol::{
     Epoch, Event, Extract, Frame, LogIndex, Origins, RecordHeader, Session, Slot, SlotEnv,
@@ -27,6 +28,8 @@ use tokio::{
 };
 
 const READY_EVENTS: usize = 64;
+/// The ledger gives a frame whose acknowledgements are dropped.
+const QUEUED_ACKS: usize = 256;
 const QUEUED_NOTICES: usize = 4096;
 /// Bodies on their way share these places. One takes a place for each [`PLACE_BYTES`], and up to a 32nd of them.
 /// A follower gets at most this many frames in a round trip, so it must be well over what a builder makes in one.
@@ -62,9 +65,10 @@ struct Pulse {
 }
 
 impl Follower {
-    pub(super) fn start(log: LogClient, select: Select) -> Self {
+    pub(super) fn start(log: LogClient, select: Select, is_ahead: bool) -> Self {
         let (sender, events) = mpsc::channel(READY_EVENTS);
         let pulse = Arc::<Mutex<_>>::default();
+        let (acked, acks) = mpsc::channel(QUEUED_ACKS);
         let alarm = log.0.alarm.clone();
         let feed = Feed {
             log,
@@ -77,6 +81,7 @@ impl Follower {
             events: sender,
             pulse: pulse.clone(),
             early: Arc::default(),
+            acks: acks.into(),
         };
         tokio::spawn(alarm.guard(async move {
             tokio::select! {
@@ -85,6 +90,7 @@ impl Follower {
                 never = feed.log.read_leaders_clock(), if feed.with_frames && !feed.log.0.is_builder => match never {},
                 other = feed.run(select) => drop(feed.log.0.other_history.set(other)),
                 () = feed.listen(), if feed.with_frames => {}
+                () = feed.listen_for_acks(acked), if is_ahead => {}
             }
         }));
         Self { events, pulse, epoch: 0 }
@@ -118,6 +124,7 @@ struct Feed {
     events: mpsc::Sender<(LogIndex, Event)>,
     pulse: Arc<Mutex<Option<Pulse>>>,
     early: Arc<Early<Body>>,
+    acks: tokio::sync::Mutex<mpsc::Receiver<Acked>>,
     extracts: Option<(Session, Arc<Early<Extract>>)>,
 }
 
@@ -182,9 +189,23 @@ impl Feed {
 
     /// Returns when the leader no longer has the next notice.
     async fn receive(&self, given: &Progress, out: &mpsc::Sender<Queued>) -> Result<(), OtherHistory> {
-        let mut pushes = Notices::new(&self.log, self.with_frames, self.introduce(given, out).await?);
+        let (reached, mut chosen) = self.introduce(given, out).await?;
+        let pushes = Notices::new(&self.log, self.with_frames, reached);
+        let pushes = stream::unfold(pushes, |mut pushes| async { Some((pushes.next().await, pushes)) });
+        let (mut pushes, mut acks) = (std::pin::pin!(pushes), self.acks.lock().await);
         loop {
-            let (notices, lead) = match pushes.next().await {
+            for (index, notice) in Vec::from_iter(std::iter::from_fn(|| chosen.take()).flatten()) {
+                _ = out.send((index, notice, Some(Instant::now()))).await;
+            }
+            let push = tokio::select! {
+                biased;
+                Some(push) = pushes.next() => push,
+                Some(Acked(ack)) = acks.recv() => {
+                    chosen.hear(ack);
+                    continue;
+                }
+            };
+            let (notices, lead) = match push {
                 Ok(news) => news,
                 Err(Gap::TooFarBehind) => return Ok(()),
                 Err(Gap::OtherHistory) => return Err(OtherHistory::Events),
@@ -195,6 +216,7 @@ impl Feed {
             }
             let heard = Some(Instant::now());
             for (index, notice) in notices {
+                let notice = chosen.notice(index, notice).or(Err(OtherHistory::Events))?;
                 _ = out.send((index, notice, heard)).await;
             }
         }
@@ -219,11 +241,16 @@ impl Feed {
     }
 
     /// Sends everything from `Start` to `CaughtUp`, and returns where that leads.
-    async fn introduce(&self, given: &Progress, out: &mpsc::Sender<Queued>) -> Result<Cursor, OtherHistory> {
+    async fn introduce(
+        &self,
+        given: &Progress,
+        out: &mpsc::Sender<Queued>,
+    ) -> Result<(Cursor, Chosen), OtherHistory> {
         let (index, base) = (given.index, given.base);
         let send = async |event| _ = out.send((index, Notice::Other(event), None)).await;
         let (replay, reached) = persist(|| self.log.replay(self.with_frames)).await;
         self.compare(given, &replay).await?;
+        let chosen = Chosen::after(&replay, reached.index);
         for notice in replay {
             match notice {
                 Notice::Other(Event::Start { base: newest, open }) => match base {
@@ -238,7 +265,7 @@ impl Feed {
                 _ => _ = out.send((index, notice, None)).await,
             }
         }
-        Ok(reached)
+        Ok((reached, chosen))
     }
 
     /// Starts at `base`, and leads through each final slot to `newest`, on top of which `open` opens.
@@ -349,6 +376,14 @@ impl Feed {
             Some(extract) = pushed => Some(extract),
             fetched = fetch => fetched,
         }
+    }
+
+    async fn listen_for_acks(&self, acked: mpsc::Sender<Acked>) {
+        let listen = |store: Arc<super::stores::Store>| {
+            let (early, acked) = (self.early.clone(), acked.clone());
+            async move { early.subscribe(&store, FollowAcks, |ack| _ = acked.try_send(ack)).await }
+        };
+        listen_to_all(&self.log, listen).await
     }
 
     async fn listen(&self) {

@@ -3,6 +3,7 @@
 mod abandoned;
 mod appender;
 mod budget;
+mod chosen;
 mod confirmed;
 mod contacts;
 mod early;
@@ -164,7 +165,14 @@ impl LogClient {
     /// Whoever keeps what it learns from this must also watch [`Self::other_history`].
     pub fn follow(&self, select: Select) -> Follower {
         self.report_round_trips();
-        Follower::start(self.clone(), select)
+        Follower::start(self.clone(), select, false)
+    }
+
+    /// For gateways: the same, but a frame comes as soon as a stream has chosen it. It then leaves the index where it was,
+    /// and a heartbeat later takes its place.
+    pub fn follow_ahead(&self, select: Select) -> Follower {
+        self.report_round_trips();
+        Follower::start(self.clone(), select, true)
     }
 
     /// For builders. Takes the epoch after `current`, or fails with [`Rejection::Fenced`] if that is no longer

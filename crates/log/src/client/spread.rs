@@ -5,7 +5,7 @@
 
 use super::{LogClient, stores::Store};
 use crate::{
-    messages::{PutBody, PutShare},
+    messages::{Offer, PutBody, PutShare},
     shares::Share,
 };
 use bytes::Bytes;
@@ -22,7 +22,7 @@ pub(super) fn spread(
     log: &LogClient,
     frame: FrameHash,
     packed: &Bytes,
-    origins: &Arc<Origins>,
+    (offer, origins): (&Offer, &Arc<Origins>),
     turn: usize,
     is_coded: bool,
 ) {
@@ -45,6 +45,7 @@ pub(super) fn spread(
         let peers = voters.iter().filter(|other| needed > 1 && other.id != voter.id);
         let request = PutShare {
             share,
+            offer: Some(offer.clone()),
             relay_to: peers.chain(mirrors.iter().filter(|_| serves_others)).map(|store| store.id).collect(),
             is_for_followers: serves_others,
             origins: (rank < CUTTERS).then(|| origins.clone()),

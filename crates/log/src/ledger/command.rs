@@ -1,6 +1,6 @@
 //! What Raft orders, and what comes of it.
 
-use super::{Clearings, FrameRef, StoreAddress, StoreId};
+use super::{Clearings, FrameRef, StoreAddress, StoreId, StreamCommand};
 use alloy_primitives::{B256, Bytes};
 use flotilla_protocol::{
     Branch, Epoch, ExtendError, FrameHash, FrameHeader, Lease, Origins, OriginsV5, Placement, Places,
@@ -77,12 +77,16 @@ pub enum Command {
     Cutover {
         salt: B256,
     },
+    Stream(StreamCommand),
 }
 
 impl Command {
     /// Those that it appends.
     pub fn frames(&self) -> impl Iterator<Item = &FrameHeader> {
-        let items = if let Self::Append { items, .. } = self { &items[..] } else { &[] };
+        let items = match self {
+            Self::Append { items, .. } | Self::Stream(StreamCommand::Take { items, .. }) => &items[..],
+            _ => &[],
+        };
         items.iter().filter_map(Item::header)
     }
 
@@ -205,6 +209,9 @@ pub enum Rejection {
     Lacks(Vec<FrameHash>),
     #[error("too few of the log's voters have room for a frame")]
     DisksFull,
+    /// The command may be repeated.
+    #[error("a stream has just opened or closed")]
+    OtherStream,
 }
 
 /// An [`Event`](flotilla_protocol::Event) as log nodes know it: without a frame's body.

@@ -17,6 +17,7 @@ mod restore;
 mod review;
 mod settings;
 mod snapshot;
+mod stream;
 mod time;
 
 pub use branches::FinalBranches;
@@ -29,6 +30,7 @@ pub use reorg::Abandoned;
 pub use restore::RESTORE_STRIDE;
 pub use restore::restored_through;
 pub use review::Unverified;
+pub use stream::{StreamCommand, Streamed};
 pub use time::{MAX_TIME_GAP, TimeJump};
 
 use flotilla_net::Revocations;
@@ -176,6 +178,8 @@ pub struct Ledger {
     /// Recorded from rules 5 on. A restore leaves none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     roster: Option<flotilla_net::Entries>,
+    #[serde(default)]
+    streams: flotilla_commit::Register,
 }
 
 impl Ledger {
@@ -205,10 +209,14 @@ impl Ledger {
             settings: VecDeque::new(),
             members: Members::default(),
             roster: None,
+            streams: Default::default(),
         }
     }
 
     pub fn apply(&mut self, Proposal { author, command }: Proposal, out: &mut Effects) -> Outcome {
+        if self.stream_bars(&author, &command) {
+            return Err(Rejection::OtherStream);
+        }
         let outcome = match command {
             Command::TakeEpoch { current, nonce } => self.take_epoch(author, current, nonce, out),
             Command::Append { epoch, items } => self.append(&author, epoch, items, out),
@@ -227,6 +235,7 @@ impl Ledger {
             Command::JumpTime(jump) => self.note_time_jump(jump),
             Command::Configure(settings) => self.configure(settings, out),
             Command::Cutover { salt } => self.cut_over(salt, out),
+            Command::Stream(command) => self.apply_stream(&author, command, out),
         };
         self.advance_verified(out);
         self.advance_final(out);

@@ -16,6 +16,7 @@ pub const ARRIVALS_BEAT: Duration = Duration::from_millis(500);
 #[derive(Serialize, Deserialize)]
 pub struct PutShare {
     pub share: Share,
+    pub offer: Option<super::Offer>,
     /// The log nodes to pass it on to,
     pub relay_to: Vec<StoreId>,
     /// and whether to pass it on to followers.
@@ -28,7 +29,7 @@ request!(PutShare, "log.share", Result<(), StoreError>);
 
 /// From a voter to another log node.
 #[derive(Serialize, Deserialize)]
-pub struct RelayShare(pub Share);
+pub struct RelayShare(pub Share, #[serde(with = "codec::packed")] pub Option<flotilla_commit::Echo>);
 request!(RelayShare, "log.relay", Result<(), StoreError>);
 
 /// From the builder, to a leader that cannot rebuild this body from shares.

@@ -53,9 +53,11 @@ impl Frame {
         }
     }
 
-    /// Whether this sync has its entry.
+    /// Whether this sync has its entry in Raft. A stream's record may come before the body, and has the builder's name
+    /// and a tag just before the header.
     pub fn is_ordered_by(&self, sync: &Synced) -> bool {
-        sync.orders && find(&sync.bytes, &self.header).is_some()
+        let is_streamed = |at: usize| sync.bytes[at.saturating_sub(10)..].starts_with(b"builder-");
+        sync.orders && memchr::memmem::find_iter(&sync.bytes, &self.header).any(|at| !is_streamed(at))
     }
 
     pub fn copies(&self, synced: &[Synced]) -> Copies {

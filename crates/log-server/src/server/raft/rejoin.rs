@@ -87,6 +87,8 @@ pub(in crate::server) struct Rejoin {
     trust: Arc<Trust>,
     /// From then on, no earlier process of this voter can give a leader a lease.
     prepared: OnceLock<Instant>,
+    /// Its peers kept a farewell that its disk matches.
+    has_farewell: AtomicBool,
     floor: Mutex<Option<LogId>>,
     /// Held for reading while Raft handles a message, so that none is half done when the bar rises.
     barred: RwLock<Option<LeaderId>>,
@@ -116,6 +118,7 @@ impl Rejoin {
             custody,
             trust,
             prepared: OnceLock::new(),
+            has_farewell: false.into(),
             floor: Mutex::default(),
         }
     }
@@ -189,6 +192,11 @@ impl Rejoin {
     /// It counts for nothing until the voter has heard its peers, who may know that its disk is old.
     pub fn evidence(&self) -> Evidence {
         if self.prepared.get().is_some() { self.own_evidence() } else { Evidence::Suspect }
+    }
+
+    /// What its disk showed at this start. That holds once it is prepared, and until it adopts the disk.
+    pub fn first_evidence(&self) -> Evidence {
+        if self.has_farewell.load(Relaxed) { Evidence::Proven } else { self.custody.evidence() }
     }
 
     fn warning(&self, bar: Option<LeaderId>, doubt: Option<Doubt>) -> Warn {
@@ -279,6 +287,7 @@ impl Rejoin {
     /// Gives this node's id, once it is a member and Raft may start.
     pub async fn prepare(&self) -> Result<u64, Error> {
         let (id, survey) = self.survey(true).await?;
+        self.has_farewell.store(survey.farewell.is_some(), Relaxed);
         survey.cleared().for_each(|cleared| self.trust.clear(cleared));
         self.doubt_unless_sure(&survey).await;
         *self.floor.lock() = survey.floor();

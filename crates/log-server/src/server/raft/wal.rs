@@ -18,7 +18,8 @@ use crate::{
 };
 use alloy_primitives::B256;
 use bytes::Bytes;
-use flotilla_log::ledger::{Command, Ledger, Listing, Proposal, StoreAddress, join};
+use flotilla_commit::{Ledger as _, Record};
+use flotilla_log::ledger::{Command, Ledger, Listing, Proposal, StoreAddress, Streamed, join};
 use flotilla_probe::{Bug, is_planted};
 use flotilla_protocol::{Slot, codec};
 use futures::{
@@ -44,7 +45,8 @@ enum Change {
     /// Releases before 0.6.0 wrote these.
     Checkpoint(Box<State>),
     Notes(Notes),
-    NotedCheckpoint(Box<State>, Notes),
+    NotedCheckpoint(Box<State>, Notes, flotilla_commit::Store<Streamed>),
+    Stream(Record<Streamed>),
 }
 
 /// What a voter keeps beside Raft's own state.
@@ -71,6 +73,8 @@ struct State {
     stores: Stores,
     #[serde(skip)]
     notes: Notes,
+    #[serde(skip)]
+    streamed: flotilla_commit::Store<Streamed>,
 }
 
 /// Every voter starts from the same snapshot, so a cluster needs no step to initialise it. A restored one comes after
@@ -99,8 +103,8 @@ impl State {
     fn first(ledger: &Ledger) -> Self {
         let Snapshot { meta, snapshot } = first_snapshot(ledger);
         let (vote, purged) = (Vote::new(ledger.first_term(), 0), meta.last_log_id);
-        let (entries, stores, notes) = Default::default();
-        Self { vote, snapshot: (meta, snapshot), purged, entries, stores, notes }
+        let (entries, stores, notes, streamed) = Default::default();
+        Self { vote, snapshot: (meta, snapshot), purged, entries, stores, notes, streamed }
     }
 
     fn apply(&mut self, change: Change) {
@@ -112,7 +116,8 @@ impl State {
             Change::Truncate(index) => drop(self.entries.split_off(&index)),
             Change::Checkpoint(state) => *self = *state,
             Change::Notes(notes) => self.notes = notes,
-            Change::NotedCheckpoint(state, notes) => *self = Self { notes, ..*state },
+            Change::NotedCheckpoint(state, notes, streamed) => *self = Self { notes, streamed, ..*state },
+            Change::Stream(record) => self.streamed.apply(record),
         }
     }
 
@@ -133,6 +138,7 @@ impl State {
             entries,
             stores,
             notes: self.notes.clone(),
+            streamed: Default::default(),
         }
     }
 
@@ -226,7 +232,7 @@ impl Wal {
         Self { bodies: Some(store), ..self }
     }
 
-    pub(super) fn bodies(&self) -> &Store {
+    pub fn bodies(&self) -> &Store {
         self.bodies.as_ref().expect("a running voter has a store")
     }
 
@@ -274,6 +280,19 @@ impl Wal {
         self.syncs.lock().after_each = Some(Box::new(act));
     }
 
+    pub fn streamed(&self) -> flotilla_commit::Store<Streamed> {
+        self.state.lock().streamed.clone()
+    }
+
+    /// Queues the record, and gives a way to wait until it is synced. It is here so that a disk's custody covers it.
+    pub async fn stream(
+        &self,
+        record: Record<Streamed>,
+    ) -> io::Result<impl Future<Output = io::Result<Place>> + use<>> {
+        let (write, durable) = Write::new(Label::default(), Bytes::new());
+        self.change(Change::Stream(record), write.done).await.map(|()| durable)
+    }
+
     pub(super) fn notes(&self) -> Notes {
         self.state.lock().notes.clone()
     }
@@ -317,7 +336,7 @@ impl Wal {
     }
 
     /// The same, or how long one has waited so far if that is longer.
-    pub(super) fn delay(&self) -> Duration {
+    pub fn delay(&self) -> Duration {
         let syncs = self.syncs.lock();
         syncs.pending.front().map(Instant::elapsed).unwrap_or_default().max(syncs.last)
     }
@@ -342,15 +361,20 @@ impl Wal {
     /// Makes the snapshot durable, unless there is a newer one.
     pub(super) async fn checkpoint(&self, Snapshot { meta, snapshot }: Snapshot) -> io::Result<()> {
         *self.replay.lock() = None;
-        let stores = stores_of(&Ledger::decode(&snapshot).map_err(io::Error::other)?);
+        let ledger = Ledger::decode(&snapshot).map_err(io::Error::other)?;
+        let (stores, place) = (stores_of(&ledger), ledger.place());
         let turn = self.journal.reserve().await?;
         let durable = {
             let mut state = self.state.lock();
             if meta.last_log_id >= state.snapshot.0.last_log_id {
                 (state.snapshot, state.stores) = ((meta, snapshot), stores);
             }
-            let checkpoint =
-                codec::encode(&Change::NotedCheckpoint(state.compacted().into(), state.notes.clone()));
+            state.streamed.trim(place);
+            let checkpoint = codec::encode(&Change::NotedCheckpoint(
+                state.compacted().into(),
+                state.notes.clone(),
+                state.streamed.clone(),
+            ));
             let (write, durable) = Write::new(Label::default(), checkpoint.into());
             self.send(turn, Write { new_segment: true, ..write });
             durable
@@ -466,6 +490,7 @@ mod tests {
             purged: Some(id(5)),
             stores: Stores::default(),
             notes: Notes::default(),
+            streamed: Default::default(),
             entries: [(7, entries[0].clone())].into(),
         };
         let changes = [

@@ -2,7 +2,7 @@
 
 use super::Routes;
 use crate::server::{
-    Voter, reconfigure, seals,
+    Voter, reconfigure, seals, stream,
     trust::{branch_offset, unused_branch},
 };
 use flotilla_log::{
@@ -33,7 +33,8 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
         })
         .add(None, |voter, _, GetStatus| async move {
             begin_history(&voter).await?;
-            voter.read_confirmed(|ledger| ledger.status(voter.name().into())).await
+            stream::leader::catch_up(&voter).await?;
+            Ok(voter.feed.read(|ledger| ledger.status(voter.name().into())))
         })
         .0
 }
@@ -53,6 +54,7 @@ fn may_propose(caller: &Caller, command: &Command) -> bool {
         | Command::Branch { .. }
         | Command::Reopen(_)
         | Command::Cutover { .. }
+        | Command::Stream(_)
         | Command::Begin(_) => false,
     }
 }
@@ -91,10 +93,9 @@ pub(in crate::server) async fn propose(
         Command::Append { epoch, items } => items.last().map(|item| ItemPlace::of(*epoch, item)),
         _ => None,
     };
-    let write = |command| write(voter, &caller.name, command);
     match last {
-        Some(last) => voter.proposer.propose(voter, last, command, write).await,
-        None => write(command).await,
+        Some(last) => voter.proposer.propose(voter, &caller.name, last, command).await,
+        None => write(voter, &caller.name, command).await,
     }
 }
 
@@ -116,7 +117,25 @@ pub(super) async fn begin_history(voter: &Voter) -> Result<(), NotLeader> {
     Ok(())
 }
 
+/// Closes a stream that is in the way.
 pub(in crate::server) async fn write(
+    voter: &Voter,
+    author: &str,
+    command: Command,
+) -> Result<Outcome, NotLeader> {
+    loop {
+        if voter.feed.read(|ledger| ledger.stream_bars(author, &command)) {
+            Box::pin(stream::leader::close(voter)).await?;
+        }
+        match write_once(voter, author, command.clone()).await? {
+            Err(Rejection::OtherStream) => {}
+            outcome => return Ok(outcome),
+        }
+    }
+}
+
+/// It gives Raft the command at its first poll.
+pub(in crate::server) async fn write_once(
     voter: &Voter,
     author: &str,
     command: Command,

@@ -11,7 +11,10 @@ use tokio::time::Instant;
 pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
     Routes(router, shelves.clone())
         .add(Some(Role::Builder), put)
-        .add(Some(Role::Log), |node, _, RelayShare(share)| async move { take(&node, share).await })
+        .add(Some(Role::Log), |node, _, RelayShare(share, echo)| async move {
+            node.voter.get().zip(echo).into_iter().for_each(|(voter, echo)| voter.hear_echo(echo));
+            take(&node, share).await
+        })
         .add(Some(Role::Builder), |node, _, PutBody(packed)| async move {
             node.store.take_packed(packed, Need::Usual).await
         })
@@ -20,10 +23,16 @@ pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
 }
 
 async fn put(node: Arc<Shelves>, caller: Caller, request: PutShare) -> Result<(), StoreError> {
-    let PutShare { share, relay_to, is_for_followers, origins } = request;
+    let PutShare { share, offer, relay_to, is_for_followers, origins } = request;
+    let echo = node.voter.get().zip(offer).and_then(|(voter, offer)| {
+        let echo = voter.offer(&caller, offer)?;
+        // A whole body is not passed on to voters.
+        (share.needed() == 1).then(|| voter.echo(echo));
+        Some(echo)
+    });
     let mut sent = if is_for_followers { node.arrivals.pass_on(&caller.name, &share) } else { 0 };
     for store in node.log.0.stores.all().iter().filter(|it| relay_to.contains(&it.id) && it.takes_more()) {
-        tokio::spawn(store.put(RelayShare(share.clone()), share.bytes.len()));
+        tokio::spawn(store.put(RelayShare(share.clone(), echo), share.bytes.len()));
         sent += 1;
     }
     node.pacer.note_frames(sent * share.bytes.len());
