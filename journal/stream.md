@@ -89,6 +89,6 @@ The stream is a fast path in front of today's ledger. With none open, Raft order
 | Power cuts | A new history closes the stream first, by the same four of five. After a vouch any majority will do, since the log begins a new branch. A farewell must name the voter's tail. |
 | Restore | It reads the voters' records too. Otherwise it would void the last few milliseconds of receipts without listing them. |
 
-The branch `stream-wip` does most of that, on a draft of the shares. It lacks `Writer`, the farewell's tail and the restore. Nor can an operator yet vouch for a stream whose members die between the voters' check and its closing. In a cluster of five voters, gateways had 30 of 34 frames ahead of the ledger. Its speed has not been measured.
+Commit 266d5b04, which is in the history and not applied, does most of that. Only its form on a draft of the shares has run, in the simulator and at a light load. It lacks `Writer`, the farewell's tail and the restore. Nor can an operator yet vouch for a stream whose members die between the voters' check and its closing. In a cluster of five voters, gateways had 30 of 34 frames ahead of the ledger. Its speed has not been measured.
 
 Reads pay for this. Each waits for the frames in flight to reach the ledger, and costs the leader a second round of calls.
