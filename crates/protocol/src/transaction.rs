@@ -1,6 +1,6 @@
 //! Signed Ethereum transactions, and the reasons to refuse one.
 
-use crate::{Chain, ChainIds, MAX_TX_BYTES, Overload, TX_GAS_CAP};
+use crate::{Chain, ChainIds, MAX_TX_BYTES, Overload, Sender, TX_GAS_CAP, nonce_key};
 use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
 use alloy_eips::{Decodable2718, eip2930::AccessListItem};
 use alloy_primitives::{Address, B256, Bytes, Signature, TxHash, U256, address, keccak256};
@@ -70,6 +70,18 @@ impl Transaction {
 
     pub fn nonce(&self) -> u64 {
         self.envelope.nonce()
+    }
+
+    /// Its nonce key, or zero. Before [`Rules::V6`](crate::Rules::V6) no transaction had one, whatever this says.
+    #[inline]
+    pub fn nonce_key(&self) -> Result<B256, Refusal> {
+        self.envelope.access_list().map_or(Ok(B256::ZERO), |list| nonce_key(list, self.envelope.is_create()))
+    }
+
+    /// Whose nonce it uses. With a bad key, which makes it invalid, that is the account's own.
+    #[inline]
+    pub fn sender(&self) -> Sender {
+        Sender { home: self.home, signer: self.signer, key: self.nonce_key().unwrap_or_default() }
     }
 
     /// The expiry that it signs, which holds whoever sends it.
@@ -148,4 +160,8 @@ pub enum Refusal {
     AwaitsRedo,
     #[error("expired: its expiresAtMs passed before it could execute")]
     Expired,
+    #[error("malformed nonce key: the access list must name 0x…f10a once, with exactly one storage key")]
+    MalformedNonceKey,
+    #[error("a transaction with a nonce key cannot create a contract: use the account's own nonce")]
+    KeyedCreation,
 }
