@@ -1,16 +1,21 @@
 //! What is known of a transaction before any state is read.
 
-use crate::program::{COSTS, Input};
+use crate::program::{COSTS, Field, Input};
 use alloy_consensus::Transaction as _;
 use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{Address, U256};
 use flotilla_machine::{Env, Machine, declared_chains};
-use flotilla_protocol::{Account, CallOutcome, Chain, Key, SYSTEM_ADDRESS, Transaction, TxContext, Value};
+use flotilla_protocol::{
+    Account, CallOutcome, Chain, Key, KeyStart, SYSTEM_ADDRESS, Transaction, TxContext, Value,
+};
 use revm::primitives::BLOCK_HASH_HISTORY;
 
 pub const MAX_CALLDATA: usize = 32 << 10;
 /// Programs search the access list from the start for each key.
 const MAX_LISTED_KEYS: usize = 128;
+
+/// The place of a nonce key's slot among a keyed transaction's reads.
+pub const NONCE_KEY: u16 = 1;
 
 #[derive(Clone, Copy)]
 pub struct Facts<'a> {
@@ -20,6 +25,8 @@ pub struct Facts<'a> {
     pub calldata: &'a [u8],
     pub terms: Terms,
     value: U256,
+    /// The system contract's slot that holds its key's nonce, or zero.
+    nonce_slot: U256,
     access_list: &'a [AccessListItem],
 }
 
@@ -27,8 +34,9 @@ pub struct Facts<'a> {
 #[derive(Clone, Copy)]
 pub struct Terms {
     pub home: Chain,
-    pub signer: Address,
     pub nonce: u64,
+    /// Whether that is a nonce key's. Every program then reads the key's slot second, as [`NONCE_KEY`].
+    pub is_keyed: bool,
     pub gas_limit: u64,
     intrinsic_gas: u64,
     floor_gas: u64,
@@ -44,10 +52,13 @@ pub enum Listing {
     /// It is empty, or only declares chains.
     Chains,
     Keys,
+    /// As for `Keys`, and it names a nonce key.
+    Keyed,
 }
 
 impl<'a> Facts<'a> {
-    /// `None` for a transaction that only the machine can judge: an invalid one, a creation or a delegation.
+    /// `None` for a transaction that only the machine can judge: an invalid one, a creation, a delegation, or the
+    /// first use of a key that starts at the account's nonce.
     pub fn new(machine: &Machine, env: &'a Env, transaction: &'a Transaction) -> Option<Self> {
         let Transaction { envelope, hash, signer, home, .. } = transaction;
         let access_list = envelope.access_list().map_or(&[][..], |list| &list.0);
@@ -61,11 +72,18 @@ impl<'a> Facts<'a> {
         let tip = env.tip(envelope.effective_tip_per_gas(env.base_fee)?);
         let gas_price = u128::from(env.base_fee) + tip;
         let max_cost = price(gas_limit, envelope.max_fee_per_gas()).checked_add(value)?;
+        let sender = env.sender(transaction);
+        let nonce_slot = match sender.nonce_leaf() {
+            // With any other nonce, such a use is inadmissible.
+            Key::Storage(..) if envelope.nonce() == 0 && env.key_start != KeyStart::Zero => return None,
+            Key::Storage(_, slot) => slot,
+            _ => U256::ZERO,
+        };
         Some(Self {
             terms: Terms {
                 home: *home,
-                signer: *signer,
                 nonce: envelope.nonce(),
+                is_keyed: sender.is_keyed(),
                 gas_limit,
                 intrinsic_gas,
                 floor_gas,
@@ -85,6 +103,7 @@ impl<'a> Facts<'a> {
             env,
             calldata,
             value,
+            nonce_slot,
             access_list,
         })
     }
@@ -100,6 +119,7 @@ impl<'a> Facts<'a> {
             Input::Gas => U256::from(self.terms.gas_limit - self.terms.intrinsic_gas),
             Input::GasPrice => U256::from(self.context.gas_price),
             Input::Prepaid => self.terms.fee(self.terms.gas_limit),
+            Input::NonceSlot => self.nonce_slot,
             Input::Timestamp => U256::from(self.env.timestamp),
             Input::Number => U256::from(self.env.number),
             Input::Prevrandao => self.env.prevrandao.into(),
@@ -125,6 +145,9 @@ impl<'a> Facts<'a> {
     }
 
     pub fn listing(&self) -> Listing {
+        if self.terms.is_keyed {
+            return Listing::Keyed;
+        }
         let only_chains = self.access_list.iter().all(|item| item.address == SYSTEM_ADDRESS);
         if only_chains { Listing::Chains } else { Listing::Keys }
     }
@@ -142,9 +165,15 @@ impl<'a> Facts<'a> {
 }
 
 impl Terms {
-    /// Whether a sender with this account may send the transaction now.
-    pub fn is_admissible(&self, sender: &Account) -> bool {
-        sender.nonce == self.nonce && sender.balance >= self.max_cost
+    /// Whether a sender with this next nonce and balance may send the transaction now.
+    pub fn is_admissible(&self, nonce: u64, balance: U256) -> bool {
+        nonce == self.nonce && balance >= self.max_cost
+    }
+
+    /// Where a program's reads have its next nonce.
+    #[inline]
+    pub fn nonce_place(&self) -> (u16, Field) {
+        if self.is_keyed { (NONCE_KEY, Field::Word) } else { (0, Field::Nonce) }
     }
 
     /// Before refunds, when the first frame spent this much.
@@ -163,7 +192,7 @@ impl Terms {
     pub fn charge(&self, sender: &Value, gas_used: u64) -> Value {
         let sender = sender.as_account();
         Value::account(Account {
-            nonce: sender.nonce + 1,
+            nonce: sender.nonce + u64::from(!self.is_keyed),
             balance: sender.balance - self.fee(gas_used),
             ..sender
         })

@@ -2,7 +2,7 @@
 
 use crate::{Clock, LeftOut, Pulse};
 use flotilla_machine::{Budget, Env, Error, Machine, Outcome};
-use flotilla_protocol::{Account, Chain, Key, StateReader, Transaction, Value};
+use flotilla_protocol::{Chain, Key, KeyStart, SYSTEM_ADDRESS, StateReader, Transaction, Value};
 use std::{
     cell::{Cell, RefCell},
     panic::{AssertUnwindSafe, catch_unwind},
@@ -111,10 +111,15 @@ impl<S> AsIfNext<'_, S> {
     #[inline]
     pub fn advanced(&self, (chain, key): (Chain, &Key), value: &Value) -> Option<Value> {
         let Self(_, transaction) = self;
-        let is_sender = (chain, *key) == (transaction.home, Key::Account(transaction.signer));
-        let account =
-            is_sender.then(|| value.as_account()).filter(|account| account.nonce < transaction.nonce())?;
-        Some(Value::account(Account { nonce: transaction.nonce(), ..account }))
+        let may_be_leaf = match *key {
+            Key::Account(address) => address == transaction.signer,
+            Key::Storage(address, _) => address == SYSTEM_ADDRESS,
+            Key::Code(_) => false,
+        };
+        let sender = (may_be_leaf && chain == transaction.home).then(|| transaction.sender())?;
+        let is_behind = sender.nonce_leaf() == *key
+            && sender.next_nonce_in(KeyStart::Zero, &value.as_account(), value) < transaction.nonce();
+        is_behind.then(|| sender.leaf_with_nonce(value, transaction.nonce()))
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::{Clock, LeftOut, Limits, Load, Order, Outcome};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::Address;
-use flotilla_protocol::{Batch, Chain, ChainSet, TX_GAS_CAP, Transaction};
+use flotilla_protocol::{Batch, ChainSet, Sender, TX_GAS_CAP, Transaction};
 use foldhash::HashSet;
 use std::time::Duration;
 
@@ -39,11 +39,18 @@ impl Deadlines {
     }
 }
 
+/// Whose transactions keep their order.
+#[derive(PartialEq, Eq, Hash)]
+enum Line {
+    Sender(Sender),
+    Signer(Address),
+}
+
 pub struct Roll {
     limits: Limits,
     pub deadlines: Deadlines,
     /// Senders that have a transaction waiting.
-    waiting: HashSet<(Option<Chain>, Address)>,
+    waiting: HashSet<Line>,
     pub left_out: Vec<(usize, LeftOut)>,
     pub included: u64,
     pub gas_used: u64,
@@ -79,13 +86,13 @@ impl Roll {
 
     /// Why the transaction cannot be next, if it cannot.
     pub fn obstacle(&self, transaction: &Transaction) -> Option<LeftOut> {
-        self.obstacle_for((transaction.home, transaction.signer), transaction.envelope.gas_limit())
+        self.obstacle_for(transaction, transaction.envelope.gas_limit())
     }
 
-    /// The same for any transaction with this sender and gas limit.
+    /// The same, given its gas limit. It reads the transaction only while another waits.
     #[inline]
-    pub fn obstacle_for(&self, sender: (Chain, Address), gas_limit: u64) -> Option<LeftOut> {
-        let follows = || self.limits.order == Order::Strict || self.waiting.contains(&self.line(sender));
+    pub fn obstacle_for(&self, transaction: &Transaction, gas_limit: u64) -> Option<LeftOut> {
+        let follows = || self.limits.order == Order::Strict || self.waiting.contains(&self.line(transaction));
         if !self.waiting.is_empty() && follows() {
             Some(LeftOut::Behind)
         } else {
@@ -99,7 +106,7 @@ impl Roll {
         self.load().reaches(self.limits.load)
     }
 
-    /// Whether a transaction that is left out holds up only its sender's later ones on its own chain.
+    /// Whether a transaction that is left out holds up only the later ones of its own sequence of nonces.
     pub fn is_free(&self) -> bool {
         self.limits.order == Order::Free
     }
@@ -128,7 +135,7 @@ impl Roll {
 
     pub fn leave_out(&mut self, index: usize, transaction: &Transaction, why: LeftOut) {
         if why.will_return() || self.limits.order == Order::BySigner {
-            self.waiting.insert(self.line((transaction.home, transaction.signer)));
+            self.waiting.insert(self.line(transaction));
         }
         self.left_out.push((index, why));
     }
@@ -143,7 +150,10 @@ impl Roll {
         }
     }
 
-    fn line(&self, (home, signer): (Chain, Address)) -> (Option<Chain>, Address) {
-        ((self.limits.order != Order::BySigner).then_some(home), signer)
+    fn line(&self, transaction: &Transaction) -> Line {
+        match self.limits.order {
+            Order::BySigner => Line::Signer(transaction.signer),
+            Order::Free | Order::Strict => Line::Sender(transaction.sender()),
+        }
     }
 }

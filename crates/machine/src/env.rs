@@ -1,7 +1,7 @@
 //! What execution knows of its slot.
 
 use alloy_primitives::{Address, B256, U256};
-use flotilla_protocol::{Chain, ChainIds, ChainSet, Params, Rules, SlotEnv};
+use flotilla_protocol::{Chain, ChainIds, ChainSet, KeyStart, Params, Rules, Sender, SlotEnv, Transaction};
 use std::{collections::BTreeSet, sync::Arc};
 
 /// The block environment of every chain in one slot. Make it once a slot.
@@ -19,6 +19,7 @@ pub struct Env {
     pub burns_base_fee: bool,
     pub gas_limit: u64,
     pub chain_ids: ChainIds,
+    pub key_start: KeyStart,
     /// Charges tips under any rules, as Ethereum does. Only comparisons with Ethereum need it.
     pub always_tips: bool,
     /// Takes a block number.
@@ -47,6 +48,7 @@ impl Env {
             burns_base_fee: settings.fee_recipient.is_none(),
             gas_limit: settings.slot_gas_limit,
             chain_ids: params.chain_ids,
+            key_start: params.key_start(),
             always_tips: false,
             ancestor_hash: Arc::new(move |chain, number| {
                 first.slot(number).map_or(B256::ZERO, |slot| history.ancestor_hash(chain, slot))
@@ -66,6 +68,7 @@ impl Env {
                 burns_base_fee,
                 gas_limit,
                 chain_ids,
+                key_start,
                 always_tips,
                 number: _,
                 timestamp: _,
@@ -73,7 +76,7 @@ impl Env {
                 ancestor_hash: _,
                 overridden_code: _,
             } = *env;
-            (chains, rules, coinbase, base_fee, burns_base_fee, gas_limit, chain_ids, always_tips)
+            (chains, rules, coinbase, base_fee, burns_base_fee, gas_limit, chain_ids, key_start, always_tips)
         };
         constants(self) == constants(other) && self.overridden_code == other.overridden_code
     }
@@ -81,6 +84,16 @@ impl Env {
     /// Whether a transaction that signs this expiry is invalid here. Before version 6 only builders looked at it.
     pub fn is_past(&self, expires_at_ms: Option<u64>) -> bool {
         self.rules >= Rules::V6 && expires_at_ms.is_some_and(|at| self.timestamp.saturating_mul(1000) >= at)
+    }
+
+    /// Whose nonce a transaction uses here. Before version 6 a nonce key meant nothing.
+    #[inline]
+    pub fn sender(&self, transaction: &Transaction) -> Sender {
+        if self.rules >= Rules::V6 {
+            transaction.sender()
+        } else {
+            Sender::own(transaction.home, transaction.signer)
+        }
     }
 
     /// The chain of this network that has this id.

@@ -6,7 +6,7 @@
 use crate::{Access, CallFrame, Env, Error, Machine, Outcome, Scheme, Status, Touch, tx::Tx};
 use alloy_primitives::{Bytes, TxKind};
 use alloy_sol_types::{Revert, SolError};
-use flotilla_protocol::{Account, Executed, Key, Refusal, Rules, StateReader, Transaction, Value};
+use flotilla_protocol::{Executed, Key, Refusal, Rules, StateReader, Transaction};
 
 /// The output of every failed entry.
 pub fn failed_output() -> Bytes {
@@ -25,13 +25,21 @@ impl Machine {
             return Err(Refusal::Invalid("these rules have no failed entries".into()).into());
         }
         self.validate(env, transaction)?;
-        let (chain, key, got) = (transaction.home, Key::Account(transaction.signer), transaction.nonce());
-        let before = state.get(chain, &key).ok_or_else(|| Error::Missing(vec![(chain, key)]))?;
-        let sender = before.as_account();
-        if got < sender.nonce {
-            return Err(Refusal::NonceTooLow { expected: sender.nonce, got }.into());
+        let (chain, sender, got) = (transaction.home, env.sender(transaction), transaction.nonce());
+        let mut keys = vec![(chain, Key::Account(sender.signer)), (chain, sender.nonce_leaf())];
+        keys.dedup();
+        let read =
+            |&(chain, key): &_| Some(Touch { chain, key, before: state.get(chain, &key)?, after: None });
+        let Some(mut touches) = keys.iter().map(read).collect::<Option<Vec<_>>>() else {
+            keys.retain(|key| read(key).is_none());
+            return Err(Error::Missing(keys));
+        };
+        let (account, leaf) = (touches[0].before.as_account(), &mut touches[keys.len() - 1]);
+        let expected = sender.next_nonce_in(env.key_start, &account, &leaf.before);
+        if got < expected {
+            return Err(Refusal::NonceTooLow { expected, got }.into());
         }
-        let after = Some(Value::account(Account { nonce: got + 1, ..sender }));
+        leaf.after = Some(sender.leaf_with_nonce(&leaf.before, got + 1));
         Ok(Outcome {
             executed: Executed {
                 context: Tx::signed(env, transaction).context(env),
@@ -40,7 +48,7 @@ impl Machine {
                 logs: Vec::new(),
                 journal: Vec::new(),
             },
-            access: Access { touches: vec![Touch { chain, key, before, after }], tip: None },
+            access: Access { touches, tip: None },
             status: Status::Revert,
             gas_spent: 0,
         })

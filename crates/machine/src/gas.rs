@@ -10,6 +10,8 @@ pub const OPEN_PROXY: u64 = 25_000;
 pub const LOOKUP: u64 = 100;
 /// `declare`, which is the cost of a new, cold storage slot.
 pub const DECLARE: u64 = 22_100;
+/// The first use of a nonce key, which is the cost of a new storage slot. Naming the key pays for later uses.
+pub const NEW_NONCE_KEY: u64 = 20_000;
 
 /// The cost of a crossing's input or output, which both of its chains record. Each copy pays what a log's data
 /// does. [`CROSSING`] covers a selector and four words each way.

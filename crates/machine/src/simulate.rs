@@ -8,7 +8,7 @@ use alloy_eips::{
 use alloy_primitives::{Address, B256, Bytes, TxHash, TxKind, U256};
 use alloy_sol_types::SolError;
 use flotilla_protocol::{
-    Account, Chain, ChainSet, Key, Refusal, SYSTEM_ADDRESS, StateReader, TX_GAS_CAP, Value,
+    Account, Chain, ChainSet, Key, NONCE_KEY_ADDRESS, Refusal, SYSTEM_ADDRESS, StateReader, TX_GAS_CAP, Value,
 };
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -284,6 +284,8 @@ impl Machine {
                 .as_ref()
                 .is_some_and(|after| after.as_account().code_hash != touch.before.as_account().code_hash);
             match touch.key {
+                // A list that names it has a nonce key.
+                Key::Account(NONCE_KEY_ADDRESS) | Key::Storage(NONCE_KEY_ADDRESS, _) => {}
                 Key::Account(address) if !starts_warm(address) && !gains_code => {
                     items.entry(address).or_default();
                 }

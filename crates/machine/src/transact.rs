@@ -1,15 +1,16 @@
 //! A transaction from start to end: admission, its first frame, and fees. All of it happens at home.
 
 use crate::{
-    Access, Error, Outcome, Tip,
+    Access, Error, Outcome, Tip, Touch,
     frame::{Exit, Message, Run, Scheme},
+    gas,
     state::{AccountIndex, PLACEHOLDER},
-    tx::Tx,
+    tx::{InitialGas, Tx},
 };
 use alloy_eips::eip7702::{SignedAuthorization, constants::EIP7702_DELEGATION_DESIGNATOR};
 use alloy_primitives::{Bytes, Signature, TxKind, U256};
 use flotilla_protocol::{
-    EXPIRY_ADDRESS, Executed, Key, Refusal, SYSTEM_ADDRESS, TxContext, is_long_revert, keep_long_revert,
+    Account, Executed, Refusal, TxContext, Value, is_long_revert, is_state_key, keep_long_revert,
     kept_output, recover_signer,
 };
 use revm::interpreter::{CallInput, CreateInputs, CreateScheme};
@@ -19,8 +20,7 @@ impl Run<'_> {
     pub fn transact(&mut self, tx: &Tx) -> Result<Outcome, Error> {
         let outcome = self.transact_with_placeholders(tx);
         if self.world.source.is_guessing() {
-            let is_hint = |key: &Key| !matches!(key, Key::Storage(SYSTEM_ADDRESS | EXPIRY_ADDRESS, _));
-            tx.listed_keys().filter(is_hint).for_each(|key| drop(self.world.source.get(tx.home, key)));
+            tx.listed_keys().filter(is_state_key).for_each(|key| drop(self.world.source.get(tx.home, key)));
             return Err(Error::Missing(self.world.source.take_missing()));
         }
         Ok(outcome?)
@@ -28,8 +28,12 @@ impl Run<'_> {
 
     fn transact_with_placeholders(&mut self, tx: &Tx) -> Result<Outcome, Refusal> {
         let costs = &self.world.fork.gas;
-        let initial = tx.validate(self.world.env, self.world.fork)?;
-        let sender = self.admit(tx)?;
+        let mut initial = tx.validate(self.world.env, self.world.fork)?;
+        let (sender, key_nonce) = self.admit(tx)?;
+        if key_nonce.as_ref().is_some_and(|leaf| leaf.before == Value::Absent) && tx.nonce != Some(0) {
+            initial = InitialGas { intrinsic: initial.intrinsic + gas::NEW_NONCE_KEY, ..initial }
+                .within(tx.gas_limit)?;
+        }
         for key in tx.listed_keys() {
             self.world.state.listed.find_or_add((tx.home, key), || ());
         }
@@ -53,6 +57,8 @@ impl Run<'_> {
         let state = &mut *self.world.state;
         let context = TxContext { success: exit.succeeded(), ..self.world.context };
         let (logs, journal) = (take(&mut state.logs), take(&mut state.journal.calls));
+        let mut touches = state.touches();
+        touches.extend(key_nonce);
         let is_signed = tx.nonce.is_some();
         let output = if is_signed {
             long_revert.unwrap_or_else(|| kept_output(rules, exit.output))
@@ -61,22 +67,31 @@ impl Run<'_> {
         };
         Ok(Outcome {
             executed: Executed { context, gas_used, output, logs, journal },
-            access: Access { touches: state.touches(), tip },
+            access: Access { touches, tip },
             status: exit.status,
             gas_spent,
         })
     }
 
-    /// Checks the sender, and takes its nonce and the fee for all of its gas.
-    fn admit(&mut self, tx: &Tx) -> Result<AccountIndex, Refusal> {
+    /// Checks the sender, and takes its nonce and the fee for all of its gas. A key's nonce is out of all code's reach,
+    /// so its use is given as it will end.
+    fn admit(&mut self, tx: &Tx) -> Result<(AccountIndex, Option<Touch>), Refusal> {
         let sender = self.world.warm(tx.signer);
+        let sequence = tx.sender(self.world.env)?;
+        let key = sequence.is_keyed().then(|| sequence.nonce_leaf());
+        let leaf = key.map_or(Value::Absent, |key| self.world.source.get(tx.home, key));
         let cost = tx.max_cost();
         if self.world.source.is_guessing() {
             let info = &mut self.world.state.accounts[sender].info;
             info.nonce = tx.nonce.unwrap_or_default();
             info.balance = cost.unwrap_or_default().saturating_add(PLACEHOLDER);
         }
-        let expected = self.world.state.accounts[sender].info.nonce;
+        let own = Account { nonce: self.world.state.accounts[sender].info.nonce, ..Account::default() };
+        let expected = if self.world.source.is_guessing() {
+            own.nonce
+        } else {
+            sequence.next_nonce_in(self.world.env.key_start, &own, &leaf)
+        };
         match tx.nonce {
             Some(got) if got < expected => return Err(Refusal::NonceTooLow { expected, got }),
             Some(got) if got > expected => return Err(Refusal::NonceTooHigh { expected, got }),
@@ -88,10 +103,17 @@ impl Run<'_> {
             return Err(Refusal::InsufficientFunds { balance, cost: cost.unwrap_or(U256::MAX) });
         }
         self.world.state.set_balance(sender, balance - price(tx.gas_limit, self.world.context.gas_price));
-        if tx.to.is_call() {
-            self.world.state.set_nonce(sender, expected.saturating_add(1));
+        let next = expected.saturating_add(1);
+        if tx.to.is_call() && key.is_none() {
+            self.world.state.set_nonce(sender, next);
         }
-        Ok(sender)
+        let used = |key| Touch {
+            chain: tx.home,
+            key,
+            after: Some(sequence.leaf_with_nonce(&leaf, next)),
+            before: leaf,
+        };
+        Ok((sender, key.map(used)))
     }
 
     /// EIP-3607, as EIP-7702 amends it.

@@ -1,11 +1,12 @@
 //! A transaction's fields, signed or not, and the rules that need no state.
 
-use crate::{Env, abi::Function, machine::Fork};
+use crate::{Env, abi::Function, gas, machine::Fork};
 use alloy_consensus::Transaction as _;
 use alloy_eips::{eip2930::AccessListItem, eip7702::SignedAuthorization};
-use alloy_primitives::{Address, Bytes, TxHash, TxKind, U256};
+use alloy_primitives::{Address, B256, Bytes, TxHash, TxKind, U256};
 use flotilla_protocol::{
-    Chain, ChainSet, Key, Refusal, SYSTEM_ADDRESS, TX_GAS_CAP, Transaction, TxContext, signed_expiry,
+    Chain, ChainSet, Key, Refusal, Rules, SYSTEM_ADDRESS, Sender, TX_GAS_CAP, Transaction, TxContext,
+    nonce_key, signed_expiry,
 };
 use revm::primitives::{eip3860::MAX_INITCODE_SIZE, hardfork::SpecId};
 
@@ -33,6 +34,13 @@ pub(crate) struct InitialGas {
     pub intrinsic: u64,
     /// What EIP-7623 puts under the gas used.
     pub floor: u64,
+}
+
+impl InitialGas {
+    pub fn within(self, gas_limit: u64) -> Result<Self, Refusal> {
+        let want = self.intrinsic.max(self.floor);
+        if gas_limit < want { Err(Refusal::IntrinsicGas { have: gas_limit, want }) } else { Ok(self) }
+    }
 }
 
 /// The chains that a transaction declares itself, without its signer's standing declaration.
@@ -81,6 +89,16 @@ impl<'a> Tx<'a> {
         declared
     }
 
+    /// Whose nonce it uses, or would if it were signed.
+    pub fn sender(&self, env: &Env) -> Result<Sender, Refusal> {
+        let key = if env.rules >= Rules::V6 {
+            nonce_key(self.access_list, self.to.is_create())?
+        } else {
+            B256::ZERO
+        };
+        Ok(Sender { home: self.home, signer: self.signer, key })
+    }
+
     /// The access list, as keys of the home chain.
     pub fn listed_keys(&self) -> impl Iterator<Item = Key> {
         self.access_list.iter().flat_map(|AccessListItem { address, storage_keys }| {
@@ -126,6 +144,9 @@ impl<'a> Tx<'a> {
         if self.authorizations.is_some() && self.to.is_create() {
             return invalid("EIP-7702 transaction cannot be used to create contract");
         }
+        // Any other first use of a key shows only in the state.
+        let opens_key = self.sender(env)?.is_keyed() && self.nonce == Some(0);
+        let new_key = if opens_key { gas::NEW_NONCE_KEY } else { 0 };
         // revm would count the data's zeros twice, and slowly, so it is given none.
         let costs = &fork.gas;
         let base = costs.initial_tx_gas(
@@ -140,14 +161,10 @@ impl<'a> Tx<'a> {
         let tokens = zeros + (self.input.len() as u64 - zeros) * costs.tx_token_non_zero_byte_multiplier();
         let init_code = if self.to.is_create() { costs.tx_initcode_cost(self.input.len()) } else { 0 };
         let gas = InitialGas {
-            intrinsic: base.initial_total_gas() + tokens * costs.tx_token_cost() + init_code,
+            intrinsic: base.initial_total_gas() + tokens * costs.tx_token_cost() + init_code + new_key,
             floor: base.floor_gas() + tokens * costs.tx_floor_cost_per_token(),
         };
-        let want = gas.intrinsic.max(gas.floor);
-        if self.gas_limit < want {
-            return Err(Refusal::IntrinsicGas { have: self.gas_limit, want });
-        }
-        Ok(gas)
+        gas.within(self.gas_limit)
     }
 }
 

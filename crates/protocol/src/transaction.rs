@@ -1,6 +1,9 @@
 //! Signed Ethereum transactions, and the reasons to refuse one.
 
-use crate::{Chain, ChainIds, MAX_TX_BYTES, Overload, Sender, TX_GAS_CAP, nonce_key};
+use crate::{
+    Chain, ChainIds, Key, MAX_TX_BYTES, NONCE_KEY_ADDRESS, Overload, SYSTEM_ADDRESS, Sender, TX_GAS_CAP,
+    nonce_key,
+};
 use alloy_consensus::{Transaction as _, TxEnvelope, TxType};
 use alloy_eips::{Decodable2718, eip2930::AccessListItem};
 use alloy_primitives::{Address, B256, Bytes, Signature, TxHash, U256, address, keccak256};
@@ -95,6 +98,12 @@ pub fn signed_expiry(access_list: &[AccessListItem]) -> Option<u64> {
     let times =
         access_list.iter().filter(|item| item.address == EXPIRY_ADDRESS).flat_map(|item| &item.storage_keys);
     times.map(|time| U256::from_be_bytes(time.0).saturating_to()).min()
+}
+
+/// Whether a key in an access list is one of the state, and not a chain, an expiry or a nonce key.
+pub fn is_state_key(key: &Key) -> bool {
+    let (Key::Account(address) | Key::Storage(address, _)) = *key else { return true };
+    !matches!(address, SYSTEM_ADDRESS | EXPIRY_ADDRESS | NONCE_KEY_ADDRESS)
 }
 
 /// A point's two coordinates, big-endian.

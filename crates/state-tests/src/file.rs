@@ -150,6 +150,7 @@ impl Block {
             burns_base_fee: true,
             gas_limit: self.current_gas_limit.to(),
             chain_ids: ChainIds { base: 0 },
+            key_start: flotilla_protocol::KeyStart::Zero,
             always_tips: true,
             // The tests' convention.
             overridden_code: Default::default(),

@@ -6,8 +6,7 @@ use alloy_primitives::{Address, Bytes};
 use flotilla_engine::{LeftOut, Limits, Order, Outcome};
 use flotilla_machine::Env;
 use flotilla_protocol::{
-    Account, Chain, Key, Params, Refusal, SlotEnv, StateReader, Transaction, Value, codec,
-    rpc::builder::Misbehave,
+    Chain, Key, Params, Refusal, SlotEnv, StateReader, Transaction, Value, codec, rpc::builder::Misbehave,
 };
 use flotilla_view::ChainKey;
 use foldhash::HashMap;
@@ -108,10 +107,10 @@ impl State {
 
     /// A wrong nonce must not excuse a suspect from its trial, so it is made right.
     fn make_next(&mut self, transaction: &Transaction) {
-        let key = (transaction.home, Key::Account(transaction.signer));
+        let sender = transaction.sender();
+        let key = (sender.home, sender.nonce_leaf());
         if let Some(value) = self.get(key.0, &key.1) {
-            self.writes
-                .insert(key, Value::account(Account { nonce: transaction.nonce(), ..value.as_account() }));
+            self.writes.insert(key, sender.leaf_with_nonce(&value, transaction.nonce()));
         }
     }
 }
@@ -211,7 +210,7 @@ pub(super) fn play(executor: &mut Executor, state: &mut State, round: Round) -> 
 /// Splits suspects' places so that each wave has one unbroken run of a sender's nonces, in order. A busy sender's
 /// transactions come through all the gateways, so a group of them has as many gaps as members.
 fn waves(transactions: &[Arc<Transaction>]) -> Vec<Vec<usize>> {
-    let turn = |(place, it): (usize, &Arc<Transaction>)| ((it.home, it.signer), it.nonce(), place);
+    let turn = |(place, it): (usize, &Arc<Transaction>)| (it.sender(), it.nonce(), place);
     let mut turns = Vec::from_iter(transactions.iter().enumerate().map(turn));
     turns.sort_unstable();
     let mut waves = Vec::<Vec<_>>::new();
@@ -229,6 +228,7 @@ mod tests {
     use super::*;
     use crate::testing::{address, home, sign};
     use alloy_primitives::U256;
+    use flotilla_protocol::Account;
     use flotilla_protocol::RecordHeader;
 
     #[test]

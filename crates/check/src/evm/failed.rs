@@ -26,11 +26,16 @@ impl Network {
             .map(|outcome| (outcome.slot_reads, outcome.cost))
             .unwrap_or_default();
 
+        let key = self.nonce_key(transaction)?;
         let state = &mut self.context(home).journaled_state.database.state;
         let sender = state.get(Key::Account(signer)).as_account();
-        let nonce = transaction.nonce().checked_add(1).filter(|next| *next > sender.nonce);
+        let nonce =
+            transaction.nonce().checked_add(1).filter(|next| *next > key.map_or(sender.nonce, |it| it.next));
         let nonce = nonce.ok_or("its nonce is used")?;
-        state.set(Key::Account(signer), Value::account(Account { nonce, ..sender }));
+        match key {
+            Some(key) => self.use_nonce(key, transaction),
+            None => _ = state.set(Key::Account(signer), Value::account(Account { nonce, ..sender })),
+        }
         let (declared, gas_price) = (self.declaration(transaction), self.settings.base_fee.into());
         let executed = Executed {
             context: TxContext { hash, signer, home, declared, gas_price, success: false },

@@ -9,6 +9,7 @@ mod crossing;
 mod failed;
 mod frames;
 mod journal;
+mod keys;
 mod system;
 
 pub use chain::SlotReads;
@@ -21,10 +22,11 @@ use flotilla_protocol::{
     Chain, ChainSet, Executed, Key, Log, Params, Rules, SYSTEM_ADDRESS, Settings, SlotEnv, Transaction,
     TxContext, codec,
 };
+use keys::NonceKey;
 use revm::{
     context::{
         BlockEnv, JournalTr, TxEnv,
-        result::{EVMError, ExecutionResult},
+        result::{EVMError, ExecutionResult, InvalidTransaction},
     },
     context_interface::either::Either,
     handler::{EthFrame, Handler, MainnetHandler},
@@ -128,9 +130,14 @@ impl Network {
 
     fn run(&mut self, transaction: &Transaction, keeps_changes: bool) -> Result<Outcome, String> {
         let Transaction { hash, signer, home, .. } = *transaction;
+        let key = self.nonce_key(transaction)?;
+        if let Some(key) = key.filter(|key| key.next != transaction.nonce() || key.next == u64::MAX) {
+            return Err(format!("its key's next nonce is {}, and it has {}", key.next, transaction.nonce()));
+        }
         self.recorded_declaration = self.declaration(transaction);
         let declared = self.recorded_declaration.union(self.standing_declaration(home, signer));
-        let (tx, coinbase) = (tx_env(self.rules, transaction), self.context(home).block.beneficiary);
+        let (mut tx, coinbase) = (tx_env(self.rules, transaction), self.context(home).block.beneficiary);
+        tx.nonce = key.map_or(tx.nonce, |key| key.own);
         let gas_price = revm::context::Transaction::effective_gas_price(&tx, self.settings.base_fee.into());
         (self.signer, self.declared, self.origin_chain, self.undeclared) = (signer, declared, home, None);
         for chain in declared.iter() {
@@ -139,7 +146,8 @@ impl Network {
             context.journaled_state.warm_coinbase_account(coinbase);
         }
 
-        let (result, mut keys, mut uses_precompile) = (self.transact(home), 0, false);
+        let (result, mut keys, mut uses_precompile) =
+            (self.transact(home, key), usize::from(key.is_some()), false);
         let (mut logs, mut flow, mut slot_reads) = (Vec::new(), CoinFlow::default(), SlotReads::default());
         for chain in declared.iter() {
             let context = self.context(chain);
@@ -173,6 +181,9 @@ impl Network {
         }
 
         let result = result.map_err(|invalid| invalid.to_string())?;
+        if let Some(key) = key.filter(|_| keeps_changes) {
+            self.use_nonce(key, transaction);
+        }
         let (success, gas_used) = (result.is_success(), result.tx_gas_used());
         let burned_fee = if self.settings.fee_recipient.is_none() { self.fee(gas_used) } else { U256::ZERO };
         let executed = Executed {
@@ -214,11 +225,22 @@ impl Network {
     }
 
     /// revm's own steps at home, with [`Self::run_frame`] in place of its frame loop.
-    fn transact(&mut self, home: Chain) -> Result<ExecutionResult, Invalid> {
+    fn transact(&mut self, home: Chain, key: Option<NonceKey>) -> Result<ExecutionResult, Invalid> {
         const PAID_UP_FRONT: &str = "before Amsterdam, intrinsic gas covers everything up to the first frame";
         let mut revm = MainnetHandler::<ChainEvm, Invalid, EthFrame>::default();
         let evm = &mut self.chains[home.index()];
-        let mut intrinsic = revm.validate(evm)?;
+        revm.validate_env(evm)?;
+        let mut intrinsic = revm.validate_initial_tx_gas(evm)?;
+        intrinsic.initial_regular_gas += key.map_or(0, |key| key.gas);
+        let (initial_gas, gas_limit) = (intrinsic.initial_total_gas(), evm.ctx.tx.gas_limit);
+        if initial_gas > gas_limit {
+            return Err(InvalidTransaction::CallGasCostMoreThanGasLimit { initial_gas, gas_limit }.into());
+        }
+        revm.validate_against_state_and_deduct_caller(evm, &mut intrinsic)?;
+        if let Some(key) = key {
+            let signer = evm.ctx.journaled_state.state.get_mut(&self.signer).expect("it has just paid");
+            signer.info.nonce = key.own;
+        }
         let mut gas = revm.tx_gas(evm, &intrinsic);
         let refund = revm.pre_execution(evm, &mut gas)?.expect(PAID_UP_FRONT).eip7702_refund;
         let first = revm.first_frame_input(evm, &mut gas)?.expect(PAID_UP_FRONT);

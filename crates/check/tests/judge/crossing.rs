@@ -6,13 +6,14 @@ use crate::{
 };
 use alloy_consensus::{TxEip1559, TxEip7702};
 use alloy_eips::eip2930::{AccessList, AccessListItem};
-use alloy_primitives::{Bytes, TxKind, U256};
+use alloy_primitives::{B256, Bytes, TxKind, U256};
 use alloy_sol_types::{Revert, SolCall, SolError};
 use flotilla_machine::{COIN_LOG_ADDRESS, Env, declared_chains};
 use flotilla_protocol::{
-    CallOutcome, ChainIds, ChainSet, Executed, Key, Params, RecordHeader, Rules, SYSTEM_ADDRESS, Transaction,
+    CallOutcome, Chain, ChainIds, ChainSet, Executed, Key, Params, RecordHeader, Rules, SYSTEM_ADDRESS,
+    Transaction, Value,
     genesis::{Genesis, GenesisAccount},
-    read_kept_output,
+    naming_nonce_key, read_kept_output,
 };
 use rand::{SeedableRng, rngs::StdRng};
 use revm::bytecode::opcode::*;
@@ -62,6 +63,9 @@ const RULES: &[&str] = &[
     "flotilla: not payable",
     "flotilla: open in a static call",
     "flotilla: call to own chain",
+    "a new nonce key",
+    "a nonce key that is used again",
+    "a new nonce key that starts above zero",
 ];
 
 #[test]
@@ -191,7 +195,46 @@ fn a_sweep_that_would_overflow_its_target_fails() {
 }
 
 fn compare_one_network(seed: u64) -> impl Iterator<Item = String> {
-    [Rules::V1, Rules::V2, Rules::V3, Rules::V4].into_iter().flat_map(move |rules| compare_under(rules, seed))
+    let old = [Rules::V1, Rules::V2, Rules::V3, Rules::V4]
+        .into_iter()
+        .flat_map(move |rules| compare_under(rules, seed));
+    old.chain(seed.is_multiple_of(3).then(|| compare_with_keys(seed)).into_iter().flatten())
+}
+
+/// With an odd seed the network begins under rules 5, where the same access lists name no keys.
+fn compare_with_keys(seed: u64) -> BTreeSet<String> {
+    let mut dice = Dice(StdRng::seed_from_u64(seed));
+    let mut network = Network::under([Rules::V6, Rules::V5][seed as usize % 2], genesis(&mut dice));
+    let (mut reached, mut sent) = (BTreeSet::new(), Vec::new());
+    for _ in 0..4 {
+        let env = Env::new(&network.params, &network.open.header.env);
+        for _ in 0..5 {
+            let mut frame = Vec::new();
+            for signer in (0..SIGNERS as u8).map(Signer) {
+                let mut fields = fields(&mut dice, &network, signer);
+                fields.access_list.0.push(naming_nonce_key(B256::with_last_byte(dice.below(3) as u8)));
+                let sender = env.sender(&signer.sign(fields.clone()));
+                fields.nonce = sender.next_nonce(env.key_start, &network).unwrap();
+                let is_new = network.value(sender.home, sender.nonce_leaf()) == Value::Absent;
+                let rule = match (is_new, fields.nonce) {
+                    (true, 0) => "a new nonce key",
+                    (true, _) => "a new nonce key that starts above zero",
+                    (false, _) => "a nonce key that is used again",
+                };
+                reached.extend(sender.is_keyed().then(|| rule.into()));
+                frame.push(perhaps_delegating(&mut dice, &network, signer, fields, sender.is_keyed()));
+            }
+            let ran = network.frame(frame.clone());
+            sent.extend(frame.into_iter().filter(|it| ran.iter().any(|ran| ran.context.hash == it.hash)));
+        }
+        let mut again = network.clone();
+        assert_eq!(again.frame(sent.clone()), [], "seed {seed}");
+        network.seal();
+        network.header().env.rules = Rules::V6;
+    }
+    let findings = network.check(None);
+    assert!(findings.found.is_empty() && findings.compared["transactions"] > 40, "seed {seed}: {findings}");
+    reached
 }
 
 fn compare_under(rules: Rules, seed: u64) -> BTreeSet<String> {
@@ -245,6 +288,11 @@ fn genesis(dice: &mut Dice) -> Genesis {
 }
 
 fn transaction(dice: &mut Dice, network: &Network, signer: Signer) -> Transaction {
+    let fields = fields(dice, network, signer);
+    perhaps_delegating(dice, network, signer, fields, false)
+}
+
+fn fields(dice: &mut Dice, network: &Network, signer: Signer) -> TxEip1559 {
     let home = dice.chain();
     let mut fields = network.blank(signer, home);
     fields.max_priority_fee_per_gas = dice.pick(&[0, 7]);
@@ -266,11 +314,21 @@ fn transaction(dice: &mut Dice, network: &Network, signer: Signer) -> Transactio
         AccessListItem { address: SYSTEM_ADDRESS, storage_keys: ids.into_iter().map(Into::into).collect() };
     let hint = AccessListItem { address: dice.contract(), storage_keys: vec![U256::ONE.into()] };
     fields.access_list = AccessList([declaration, hint].into_iter().filter(|_| !dice.one_in(8)).collect());
+    fields
+}
 
+fn perhaps_delegating(
+    dice: &mut Dice,
+    network: &Network,
+    signer: Signer,
+    fields: TxEip1559,
+    is_keyed: bool,
+) -> Transaction {
+    let home = Chain::from_id(fields.chain_id, ChainIds::TEST).unwrap();
     match fields.to {
         TxKind::Call(to) if dice.one_in(12) => {
             let authority = Signer(dice.below(SIGNERS) as u8);
-            let nonce = network.blank(authority, home).nonce + u64::from(authority == signer);
+            let nonce = network.blank(authority, home).nonce + u64::from(authority == signer && !is_keyed);
             let delegate = if dice.one_in(4) { SYSTEM_ADDRESS } else { dice.address() };
             signer.sign(TxEip7702 {
                 authorization_list: vec![authority.authorize(delegate, nonce)],

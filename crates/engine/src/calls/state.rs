@@ -8,12 +8,12 @@ use super::{
     room::{Bits, Room},
 };
 use crate::{
-    facts::Facts,
+    facts::{Facts, NONCE_KEY},
     program::{COSTS, EndingShape, Input, Registers, RequestShape},
 };
 use alloy_primitives::{Address, B256, U256, keccak256};
 use flotilla_machine::Touch;
-use flotilla_protocol::{Account, Chain, Key, StateReader, StorageAccess, Value, weight};
+use flotilla_protocol::{Account, Chain, Key, SYSTEM_ADDRESS, StateReader, StorageAccess, Value, weight};
 use foldhash::{HashMap, HashSet};
 use revm::context_interface::context::SStoreResult;
 
@@ -90,6 +90,8 @@ enum Undo {
 pub struct State {
     accounts: Vec<AccountCell>,
     slots: Vec<SlotCell>,
+    /// Whether it has read a nonce key's slot, which has no cell.
+    is_keyed: bool,
     account_places: Places,
     slot_places: Places,
     transient: HashMap<(usize, U256), U256>,
@@ -112,6 +114,7 @@ impl State {
         let Self {
             accounts,
             slots,
+            is_keyed,
             account_places,
             slot_places,
             transient,
@@ -125,6 +128,7 @@ impl State {
         } = self;
         accounts.clear();
         slots.clear();
+        *is_keyed = false;
         account_places.clear();
         slot_places.clear();
         transient.clear();
@@ -137,7 +141,17 @@ impl State {
         rooms.clear();
         self.account(source, facts.context.home, &facts.input(Input::Signer))?;
         let signer = &mut self.accounts[SIGNER];
-        facts.terms.is_admissible(&signer.before).then(|| signer.balance -= facts.input(Input::Prepaid))
+        let mut nonce = signer.before.nonce;
+        if facts.terms.is_keyed {
+            nonce = source
+                .word(facts.context.home, &SYSTEM_ADDRESS, &facts.input(Input::NonceSlot))?
+                .saturating_to();
+            self.is_keyed = true;
+        }
+        facts
+            .terms
+            .is_admissible(nonce, signer.balance)
+            .then(|| signer.balance -= facts.input(Input::Prepaid))
     }
 
     #[inline]
@@ -183,7 +197,7 @@ impl State {
     }
 
     pub fn nonce(&self, account: usize) -> U256 {
-        U256::from(self.accounts[account].before.nonce) + U256::from(account == SIGNER)
+        U256::from(self.accounts[account].before.nonce) + U256::from(account == SIGNER && !self.is_keyed)
     }
 
     /// Zero for an account with no code.
@@ -416,7 +430,7 @@ impl State {
 
     /// How many keys it has read.
     fn reads(&self) -> usize {
-        self.accounts.len() + self.slots.len()
+        self.accounts.len() + self.slots.len() + usize::from(self.is_keyed)
     }
 
     pub fn has_opened_a_proxy(&self) -> bool {
@@ -427,7 +441,8 @@ impl State {
     pub fn writes(&self, facts: &Facts, gas_used: u64) -> impl Iterator<Item = (usize, Value)> {
         let accounts =
             self.accounts.iter().filter_map(move |cell| Some((cell.read, cell.after(facts, gas_used)?)));
-        accounts.chain(self.slots.iter().filter_map(|cell| Some((cell.read, cell.after()?))))
+        let key = self.is_keyed.then(|| (NONCE_KEY.into(), Value::word(U256::from(facts.terms.nonce + 1))));
+        accounts.chain(key).chain(self.slots.iter().filter_map(|cell| Some((cell.read, cell.after()?))))
     }
 
     /// The accounts whose code was read, numbered in the same way, with its hash.
@@ -466,6 +481,11 @@ impl State {
                 after: cell.after(),
             }
         }));
+        touches.extend(self.is_keyed.then(|| {
+            let [before, after] = [0, 1].map(|used| Value::word(U256::from(facts.terms.nonce + used)));
+            let key = Key::Storage(SYSTEM_ADDRESS, facts.input(Input::NonceSlot));
+            Touch { chain: facts.context.home, key, before, after: Some(after) }
+        }));
         Some(touches)
     }
 }
@@ -481,7 +501,11 @@ impl AccountCell {
 
     #[inline(always)]
     fn after(&self, facts: &Facts, gas_used: u64) -> Option<Value> {
-        let is_same = self.read != SIGNER && self.proxy.is_none() && self.balance == self.before.balance;
+        let is_same = if self.read == SIGNER {
+            facts.terms.is_keyed && self.balance - facts.terms.fee(gas_used) == self.before.balance
+        } else {
+            self.proxy.is_none() && self.balance == self.before.balance
+        };
         (!is_same).then(|| self.changed(facts, gas_used))
     }
 

@@ -9,7 +9,6 @@ use crate::{
     program::{Field, Observed, Program, Reg, Registers, Slice},
 };
 use alloy_primitives::U256;
-use flotilla_protocol::Account;
 
 /// How a draft stands to the true state.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,8 +70,9 @@ impl Drafts {
 impl Located<'_> {
     #[inline]
     pub fn standing(&self, table: &Table) -> Standing {
-        let nonce = self.now(table, 0, Field::Nonce).map_or(self.head.nonce, |nonce| nonce.wrapping_to());
-        if !self.head.terms.is_admissible(&Account { nonce, balance: self.balance(table), code_hash: None }) {
+        let (access, field) = self.head.terms.nonce_place();
+        let nonce = self.now(table, access, field).map_or(self.head.nonce, |nonce| nonce.saturating_to());
+        if !self.head.terms.is_admissible(nonce, self.balance(table)) {
             return Standing::Inadmissible;
         }
         if let Some(seen) =
@@ -186,7 +186,8 @@ fn finish(
     codes: &[(u16, u32)],
 ) {
     cells.table.set(ids[0], Field::Balance, balance - terms.fee(gas_used));
-    cells.table.set(ids[0], Field::Nonce, U256::from(terms.nonce + 1));
+    let (access, field) = terms.nonce_place();
+    cells.table.set(ids[usize::from(access)], field, U256::from(terms.nonce + 1));
     for (access, bytes) in codes {
         cells.note_code(ids[usize::from(*access)], || (*bytes).into());
     }

@@ -34,7 +34,7 @@ pub struct Head {
     /// Where its marks start, and its words.
     pub keys: u32,
     words: u32,
-    /// The signer's, as found.
+    /// The sender's next, as found.
     nonce: u64,
     /// `None` if the run was not on the values found, so that only a redo gives a result.
     gas_used: Option<u64>,
@@ -56,13 +56,14 @@ impl Drafts {
         found: &[Found],
         is_faithful: bool,
     ) {
+        let (access, field) = terms.nonce_place();
         self.heads.push(Head {
             terms,
             path: id,
             weight,
             keys: self.marks.len() as u32,
             words: self.words.len() as u32,
-            nonce: found[0].field(Field::Nonce).wrapping_to(),
+            nonce: found[usize::from(access)].field(field).saturating_to(),
             gas_used: is_faithful.then(|| program.effects.gas_used(&terms, regs)),
         });
         self.marks.extend_from_slice(&regs.marks);

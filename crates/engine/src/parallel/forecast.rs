@@ -15,7 +15,7 @@ use crate::{
     program::Field,
 };
 use alloy_primitives::U256;
-use flotilla_protocol::{Account, Key, StateReader, Transaction, Value};
+use flotilla_protocol::{Account, Key, KeyStart, StateReader, Transaction, Value};
 use foldhash::HashMap;
 use std::{ops::Range, sync::Arc};
 
@@ -40,8 +40,9 @@ pub struct Steps {
 #[derive(Clone)]
 pub struct Rehearsal {
     steps: Range<usize>,
-    /// The hash of its sender's mark, and how many of that sender's transactions must go first.
+    /// The hash of the mark of its sender's nonce, and how many of that sender's transactions must go first.
     sender: (u64, u64),
+    is_keyed: bool,
 }
 
 /// One thread's sums of the steps so far in a call.
@@ -104,12 +105,12 @@ impl Steps {
             }
             Err(guess) => return Err(guess),
         }
-        let (home, sender) = (transaction.home, Key::Account(transaction.signer));
-        let earlier = transaction
-            .nonce()
-            .wrapping_sub(setting.state.get(home, &sender).unwrap_or_default().as_account().nonce);
+        let sender = transaction.sender();
+        let earlier =
+            transaction.nonce().wrapping_sub(sender.next_nonce(KeyStart::Zero, setting.state).unwrap_or(0));
+        let leaf = Mark::new(sender.home, &sender.nonce_leaf()).hash();
         let rehearsal =
-            Rehearsal { steps: first..self.all.len(), sender: (Mark::new(home, &sender).hash(), earlier) };
+            Rehearsal { steps: first..self.all.len(), sender: (leaf, earlier), is_keyed: sender.is_keyed() };
         Ok(self.rehearsals.push_mut(rehearsal).clone())
     }
 
@@ -170,8 +171,13 @@ impl Sums {
     }
 
     /// A transaction takes no steps if an earlier one of its sender's has to wait.
-    fn add(&mut self, steps: &Steps, Rehearsal { steps: own, sender: (sender, earlier) }: &Rehearsal) {
-        if self.by_key.get(sender).map_or(0, |sum| sum.nonce) != *earlier {
+    fn add(
+        &mut self,
+        steps: &Steps,
+        Rehearsal { steps: own, sender: (sender, earlier), is_keyed }: &Rehearsal,
+    ) {
+        let used = |sum: &Step| if *is_keyed { sum.word.wrapping_to() } else { sum.nonce };
+        if self.by_key.get(sender).map_or(0, used) != *earlier {
             return;
         }
         for (hash, step) in &steps.all[own.clone()] {

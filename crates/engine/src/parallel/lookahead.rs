@@ -11,7 +11,7 @@ use super::{
     shares::{Contract, target},
 };
 use crate::{LeftOut, hopeful::Hopeful};
-use flotilla_protocol::{Account, Chain, Key, StateReader, Transaction, Value};
+use flotilla_protocol::{Chain, Key, StateReader, Transaction};
 use foldhash::{HashMap, HashSet};
 use std::{
     collections::BTreeMap,
@@ -84,9 +84,11 @@ impl Line {
         let hopeful = Hopeful::new(state, MAX_KEYS);
         let (mut state, mut known, mut found) = (Shadow::new(&hopeful), HashSet::default(), Vec::new());
         let mut finds_more = |&(at, ref transaction): &(usize, Arc<Transaction>)| {
-            let (home, sender) = (transaction.home, Key::Account(transaction.signer));
-            let account = state.get(home, &sender).unwrap_or_default().as_account();
-            state.write(home, sender, Value::account(Account { nonce: transaction.nonce(), ..account }));
+            let (home, sender) = (transaction.home, transaction.sender());
+            let leaf = sender.nonce_leaf();
+            let next =
+                sender.leaf_with_nonce(&state.get(home, &leaf).unwrap_or_default(), transaction.nonce());
+            state.write(home, leaf, next);
             let (guess, keys) = (setting.rehearse(&state, transaction, scratch), hopeful.take_missing());
             let (Guess::Plain(ran, _), before) = (guess, known.len()) else { return false };
             state.commit(&ran.access);

@@ -60,11 +60,11 @@ pub struct Prelude {
 pub struct Shape {
     pub mask: Vec<u8>,
     pub expected: Vec<u8>,
-    /// The most that the access list may hold.
+    /// What the access list holds.
     pub listing: Listing,
 }
 
-/// A key that the path reads. The first is always the signer's account at home.
+/// A key that the path reads. The first is always the signer's account at home, and a nonce key's slot follows it.
 #[derive(Clone, Copy)]
 pub struct Access {
     /// The chain's id.

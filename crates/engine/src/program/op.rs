@@ -121,6 +121,8 @@ pub enum Input {
     GasPrice,
     /// The gas limit times the gas price.
     Prepaid,
+    /// Where the system contract keeps the nonce of its key.
+    NonceSlot,
     Timestamp,
     Number,
     Prevrandao,

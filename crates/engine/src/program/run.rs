@@ -154,7 +154,7 @@ impl Shape {
         let masked = || calldata.iter().zip(&self.mask).map(|(byte, mask)| byte & mask);
         let differs =
             masked().zip(&self.expected).fold(0, |differs, (byte, expected)| differs | (byte ^ expected));
-        if differs == 0 && calldata.len() == self.mask.len() && facts.listing() <= self.listing {
+        if differs == 0 && calldata.len() == self.mask.len() && facts.listing() == self.listing {
             return Ok(());
         }
         // Only the first difference tells layouts apart. Past it, the mask may cover an amount or an address.

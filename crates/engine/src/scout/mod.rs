@@ -23,7 +23,7 @@ use alloy_primitives::U256;
 use counterparties::Column;
 use crossbeam_channel::Sender;
 use flotilla_machine::{Env, Machine};
-use flotilla_protocol::{Chain, Key, SYSTEM_ADDRESS, Transaction, Value};
+use flotilla_protocol::{Chain, Key, Transaction, Value, is_state_key};
 use foldhash::HashMap;
 use parking_lot::RwLock;
 use std::sync::Arc;
@@ -185,9 +185,11 @@ impl Map<'_> {
 
 fn named_keys(transaction: &Transaction) -> impl Iterator<Item = Key> {
     let listed = transaction.envelope.access_list().into_iter().flat_map(|list| &list.0);
-    let listed = listed.filter(|item| item.address != SYSTEM_ADDRESS).flat_map(|item| {
+    let listed = listed.flat_map(|item| {
         let slots = item.storage_keys.iter().map(|slot| Key::Storage(item.address, (*slot).into()));
         slots.chain([Key::Account(item.address)])
     });
-    [transaction.signer].into_iter().chain(transaction.envelope.to()).map(Key::Account).chain(listed)
+    let accounts = [transaction.signer].into_iter().chain(transaction.envelope.to()).map(Key::Account);
+    let sender = Some(transaction.sender()).filter(|sender| sender.is_keyed());
+    accounts.chain(sender.map(|sender| sender.nonce_leaf())).chain(listed.filter(is_state_key))
 }

@@ -54,6 +54,7 @@ impl<W: World> Tracer<'_, W> {
         let [home, signer, to, value, gas] =
             [Input::Home, Input::Signer, Input::To, Input::Value, Input::Gas].map(|input| self.input(input));
         let sender = self.warm_account(home, signer)?;
+        self.world.open_nonce_key(&mut self.graph, home)?;
         let own_code = self.code(sender)?.1;
         if !own_code.is_empty() && self.delegate(&own_code).is_none() {
             return Err(Unsupported::Native);

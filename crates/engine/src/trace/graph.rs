@@ -120,7 +120,7 @@ impl Graph {
         let bits = match input {
             Input::Signer | Input::To => 160,
             Input::Home | Input::Declared | Input::Gas | Input::Timestamp | Input::Number => 64,
-            Input::Value | Input::GasPrice | Input::Prepaid | Input::Prevrandao => 256,
+            Input::Value | Input::GasPrice | Input::Prepaid | Input::NonceSlot | Input::Prevrandao => 256,
         };
         self.intern(Code::Input(input), [ZERO; 3], 0, value, bits)
     }

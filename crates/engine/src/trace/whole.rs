@@ -13,7 +13,7 @@ use super::{
     world::{AccountId, SlotKey, World},
 };
 use crate::{
-    facts::{Facts, Listing},
+    facts::{Facts, Listing, NONCE_KEY},
     program::{
         Access, Byte, COSTS, Effects, EndingShape, Field, Input, LogShape, Program, Pure, Reg, RequestShape,
         Template, Write,
@@ -158,9 +158,22 @@ impl World for Whole<'_> {
         self.changes.written.insert(account, balance);
     }
 
-    /// Only whether it is zero matters, and the signer's has just gone up.
+    /// Only whether it is zero matters, and the signer's has just gone up unless it used a key's.
     fn nonce(&mut self, graph: &mut Graph, account: AccountId) -> Reg {
-        if account == SIGNER { ONE } else { self.observe(graph, account, Field::Nonce) }
+        if account == SIGNER && !self.facts.terms.is_keyed {
+            ONE
+        } else {
+            self.observe(graph, account, Field::Nonce)
+        }
+    }
+
+    fn open_nonce_key(&mut self, graph: &mut Graph, home: Reg) -> Result<(), Unsupported> {
+        if self.facts.terms.is_keyed {
+            let system = graph.constant(SYSTEM_ADDRESS.into_word().into());
+            let slot = graph.input(Input::NonceSlot, self.facts.input(Input::NonceSlot));
+            assert_eq!(self.access(graph, home, system, Some(slot))?, NONCE_KEY);
+        }
+        Ok(())
     }
 
     fn code_hash(&mut self, graph: &mut Graph, account: AccountId) -> Result<Reg, Unsupported> {

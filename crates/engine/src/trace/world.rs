@@ -40,6 +40,12 @@ pub trait World: Sized {
     fn balance(&mut self, graph: &mut Graph, account: AccountId) -> Reg;
     fn set_balance(&mut self, graph: &mut Graph, account: AccountId, balance: Reg);
     fn nonce(&mut self, graph: &mut Graph, account: AccountId) -> Reg;
+
+    /// Reads the slot of any nonce key, for a committer that finds its keys only in the program.
+    fn open_nonce_key(&mut self, _: &mut Graph, _home: Reg) -> Result<(), Unsupported> {
+        Ok(())
+    }
+
     /// Zero if it has no code. That is not read.
     fn code_hash(&mut self, graph: &mut Graph, account: AccountId) -> Result<Reg, Unsupported>;
     /// Guards which code an account has. The hash is zero if it has none.

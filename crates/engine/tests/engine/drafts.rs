@@ -2,7 +2,7 @@
 
 use super::{
     asm::*,
-    duel::{CHAINS, Duel, call, signed, user},
+    duel::{CHAINS, Duel, KEYED_SEEDS, call, signed, user},
 };
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, TxKind, U256};
@@ -45,6 +45,7 @@ fn functions() -> [Asm; 9] {
 /// `between_frames` may do anything to the parallel engine.
 pub fn play(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stats, String> {
     let (mut random, mut duel) = (StdRng::seed_from_u64(seed), Duel::new());
+    duel.uses_keys = seed >= KEYED_SEEDS;
     let dispatch = |code: Asm, (number, body): (u64, Asm)| {
         let selector = asm().ops(&[PUSH0, CALLDATALOAD]).push(224).ops(&[SHR]);
         code.then(selector.push(number).ops(&[XOR]).if_zero(body.ops(&[STOP])))

@@ -8,12 +8,12 @@ use alloy_eips::{
     Encodable2718,
     eip2930::{AccessList, AccessListItem},
 };
-use alloy_primitives::{Address, Signature, TxKind, U256, keccak256};
+use alloy_primitives::{Address, B256, Signature, TxKind, U256, keccak256};
 use flotilla_engine::{Engine, Forecasts, LeftOut, Limits, Options, Outcome};
 use flotilla_machine::{Env, MemoryState};
 use flotilla_protocol::{
     Account, Batch, Chain, ChainIds, EntryKind, Grouped, Key, Params, Part, RecordHeader, SYSTEM_ADDRESS,
-    SlotEnv, StateReader, Totals, Transaction, Value, genesis::Genesis, weight,
+    SlotEnv, StateReader, Totals, Transaction, Value, genesis::Genesis, naming_nonce_key, weight,
 };
 use overlap::overlap;
 use std::{
@@ -25,6 +25,9 @@ use std::{
 
 pub const CHAINS: [Chain; 3] = [Chain::new(1).unwrap(), Chain::new(2).unwrap(), Chain::new(3).unwrap()];
 
+/// Random networks use nonce keys from this seed on.
+pub const KEYED_SEEDS: u64 = 1 << 32;
+
 pub struct Duel {
     pub parallel: Engine,
     pub serial: Engine,
@@ -32,7 +35,10 @@ pub struct Duel {
     pub state: MemoryState,
     /// Whether the parallel engine takes each frame as two calls, and drafts the second before the first commits.
     pub drafts_ahead: bool,
-    nonces: HashMap<(Chain, Address), u64>,
+    /// Whether it gives most transactions one of three nonce keys.
+    pub uses_keys: bool,
+    nonces: HashMap<(Chain, Address, B256), u64>,
+    signatures: u64,
 }
 
 /// A state that holds only the keys which have been fetched.
@@ -168,7 +174,9 @@ impl Duel {
             serial: Engine::serial(params),
             state: MemoryState::default(),
             drafts_ahead: false,
+            uses_keys: false,
             nonces: HashMap::new(),
+            signatures: 0,
         };
         for chain in CHAINS {
             Genesis::default()
@@ -190,9 +198,18 @@ impl Duel {
     }
 
     /// Gives the transaction its sender's next nonce.
-    pub fn sign(&mut self, signer: Address, tx: TxEip1559) -> Arc<Transaction> {
-        let nonce =
-            self.nonces.entry((Chain::from_id(tx.chain_id, ChainIds::TEST).unwrap(), signer)).or_default();
+    pub fn sign(&mut self, signer: Address, mut tx: TxEip1559) -> Arc<Transaction> {
+        let mut key = B256::ZERO;
+        self.signatures += 1;
+        if self.uses_keys && tx.to.is_call() {
+            key = B256::with_last_byte(keccak256(self.signatures.to_le_bytes())[0] % 4);
+            tx.access_list.0.push(naming_nonce_key(key));
+            tx.gas_limit += 25_000;
+        }
+        let nonce = self
+            .nonces
+            .entry((Chain::from_id(tx.chain_id, ChainIds::TEST).unwrap(), signer, key))
+            .or_default();
         *nonce += 1;
         signed(signer, TxEip1559 { nonce: *nonce - 1, ..tx })
     }

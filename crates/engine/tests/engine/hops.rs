@@ -2,7 +2,7 @@
 
 use super::{
     asm::*,
-    duel::{CHAINS, Duel, call, declare, user},
+    duel::{CHAINS, Duel, KEYED_SEEDS, call, declare, user},
 };
 use alloy_consensus::TxEip1559;
 use alloy_eips::eip2930::AccessListItem;
@@ -55,6 +55,7 @@ fn step(random: &mut StdRng, depth: u32) -> Asm {
 /// `between_frames` may do anything to the parallel engine.
 pub fn play(seed: u64, between_frames: impl Fn(&mut Engine)) -> Result<Stats, String> {
     let (random, mut duel) = (&mut StdRng::seed_from_u64(seed), Duel::new());
+    duel.uses_keys = seed >= KEYED_SEEDS;
     let mut code = count(asm().push(0));
     for _ in 0..random.random_range(1..4) {
         code = code.then(step(random, 0)).then(contended(random)).if_zero(step(random, 1));

@@ -21,6 +21,7 @@ mod isolation;
 mod learning;
 mod leaving_out;
 mod new_code;
+mod nonce_keys;
 mod packing;
 mod programs;
 mod proxies;

@@ -107,6 +107,24 @@ fn networks_with_each_kind_of_contention_equal_serial_execution() {
 }
 
 #[test]
+fn transactions_with_nonce_keys_equal_serial_execution() {
+    let play = |seed| {
+        let theme = [None, Some(Theme::Sums), None, Some(Theme::Reverts), None][(seed % 5) as usize];
+        let plays = || {
+            let network = play((seed, theme), |_| {}, |_| {})?;
+            Ok::<_, String>([network, crate::drafts::play(seed, |_| {})?, crate::hops::play(seed, |_| {})?])
+        };
+        apart(plays).unwrap_or_else(|difference| panic!("seed {seed}: {difference}"))
+    };
+    let first = crate::duel::KEYED_SEEDS;
+    let all = Vec::from_par_iter((first..first + seeds() / 8).into_par_iter().flat_map_iter(play));
+    assert_often(&all, 100, |stats| stats.redone);
+    assert_often(&all, 10, |stats| stats.hopped);
+    assert_often(&all, 10, |stats| stats.composed);
+    assert_often(&all, 10, |stats| stats.speculated);
+}
+
+#[test]
 fn drafts_that_go_stale_in_every_way_equal_serial_execution() {
     for seed in 0..20 {
         let stats = crate::drafts::play(seed, |_| {})

@@ -6,7 +6,7 @@
 
 use super::{
     asm::*,
-    duel::{CHAINS, Duel, call, declare, eagerly, user},
+    duel::{CHAINS, Duel, KEYED_SEEDS, call, declare, eagerly, user},
     themes::{SUMS, Theme, counting_down},
 };
 use alloy_consensus::TxEip1559;
@@ -47,6 +47,7 @@ pub fn play(
         ..eagerly()
     }));
     duel.drafts_ahead = seed % 4 >= 2;
+    duel.uses_keys = seed >= KEYED_SEEDS;
     for _ in 0..if theme.is_some() { 3 * FRAMES } else { FRAMES } {
         let code = proxy::code(CHAINS[2], user(3), ChainIds::TEST);
         duel.install(random.pick(&CHAINS[..2]), users_proxy(), &code, random.pick(&[0, 9, 9]));

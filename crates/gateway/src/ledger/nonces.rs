@@ -1,11 +1,14 @@
 //! The nonces and keys that an unfinished redo may change. Most redos are never asked, so each chain's are read on demand.
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, Bytes, TxHash};
 use flotilla_protocol::{
-    Chain, ChainIds, EncodedPart, Key, MAX_CHAINS, Redo, RedoSource, Transaction, Value, authorities,
+    Chain, ChainIds, EncodedPart, Key, MAX_CHAINS, Redo, RedoSource, Sender, Transaction, Value, authorities,
 };
 use foldhash::{HashMap, HashSet, fast::RandomState};
-use std::{hash::BuildHasher, sync::OnceLock};
+use std::{
+    hash::{BuildHasher, Hash},
+    sync::OnceLock,
+};
 
 /// Those of abandoned transactions, competing ones, and the authorizations in both, and those that an account's code
 /// used in an abandoned frame. It may list some that are dealt with.
@@ -13,8 +16,10 @@ pub struct OwedNonces {
     parts: Vec<(Chain, EncodedPart)>,
     competing: Vec<Bytes>,
     ids: ChainIds,
-    /// Each signer's highest, by chain index.
+    /// Each signer's highest, under any key, by chain index.
     read: [OnceLock<HashMap<Address, u64>>; MAX_CHAINS as usize],
+    /// The same for nonce keys.
+    keyed: [OnceLock<HashMap<Sender, u64>>; MAX_CHAINS as usize],
     /// Hashes of the keys that the abandoned frames wrote, by chain index.
     written: [OnceLock<HashSet<u64>>; MAX_CHAINS as usize],
     hasher: RandomState,
@@ -31,6 +36,7 @@ impl OwedNonces {
             ids,
             competing: redo.sources.iter().filter_map(raw).collect(),
             read: [const { OnceLock::new() }; _],
+            keyed: [const { OnceLock::new() }; _],
             written: [const { OnceLock::new() }; _],
             hasher: RandomState::default(),
         }
@@ -39,8 +45,13 @@ impl OwedNonces {
     /// Whether this nonce or a later one is owed. A delegated account's code can use those between, by creating contracts.
     ///
     /// The first question about a chain decodes all of its parts.
-    pub fn reaches(&self, chain: Chain, signer: Address, nonce: u64) -> bool {
-        self.read[chain.index()].get_or_init(|| self.read(chain)).get(&signer) >= Some(&nonce)
+    pub fn reaches(&self, sender @ Sender { home, signer, .. }: Sender, nonce: u64) -> bool {
+        let highest = if sender.is_keyed() {
+            self.keyed[home.index()].get_or_init(|| self.read_keyed(home)).get(&sender)
+        } else {
+            self.read[home.index()].get_or_init(|| self.read(home)).get(&signer)
+        };
+        highest >= Some(&nonce)
     }
 
     pub fn wrote(&self, chain: Chain, key: &Key) -> bool {
@@ -66,19 +77,35 @@ impl OwedNonces {
             _ => None,
         });
         let abandoned = parts.flat_map(|(_, part)| part.decode_senders()).flat_map(|(_, senders)| senders);
-        let is_here = |raw: &&Bytes| {
+        let competing = self
+            .competing(chain)
+            .flat_map(|it| authorities(&it.raw).into_iter().chain([(it.signer, Some(it.nonce()), false)]));
+        highest(
+            abandoned.chain(created).chain(competing).filter_map(|(signer, nonce, _)| Some((signer, nonce?))),
+        )
+    }
+
+    fn read_keyed(&self, chain: Chain) -> HashMap<Sender, u64> {
+        let parts = self.parts.iter().filter(|(on, _)| *on == chain);
+        let entries = parts.flat_map(|(_, part)| part.decode_signed()).flat_map(|it| it.transactions);
+        let abandoned = entries
+            .flat_map(|it| Transaction::with_signer_and_hash(it.raw, it.signer, TxHash::ZERO, self.ids));
+        let nonces = abandoned.chain(self.competing(chain)).map(|it| (it.sender(), it.nonce()));
+        highest(nonces.filter(|(sender, _)| sender.is_keyed()))
+    }
+
+    fn competing(&self, chain: Chain) -> impl Iterator<Item = Transaction> {
+        let is_here = move |raw: &&Bytes| {
             Transaction::with_signer((*raw).clone(), Address::ZERO, self.ids).is_ok_and(|it| it.home == chain)
         };
-        let competing =
-            self.competing.iter().filter(is_here).flat_map(|raw| Transaction::recover(raw.clone(), self.ids));
-        let competing = competing
-            .flat_map(|it| authorities(&it.raw).into_iter().chain([(it.signer, Some(it.nonce()), false)]));
-        let mut highest = HashMap::default();
-        for (signer, nonce) in
-            abandoned.chain(created).chain(competing).filter_map(|(signer, nonce, _)| Some((signer, nonce?)))
-        {
-            highest.entry(signer).and_modify(|most| *most = nonce.max(*most)).or_insert(nonce);
-        }
-        highest
+        self.competing.iter().filter(is_here).flat_map(|raw| Transaction::recover(raw.clone(), self.ids))
     }
+}
+
+fn highest<Whose: Hash + Eq>(nonces: impl Iterator<Item = (Whose, u64)>) -> HashMap<Whose, u64> {
+    let mut highest = HashMap::default();
+    for (whose, nonce) in nonces {
+        highest.entry(whose).and_modify(|most| *most = nonce.max(*most)).or_insert(nonce);
+    }
+    highest
 }

@@ -147,8 +147,11 @@ fn nonces_are_owed_at_home_until_the_redo_ends_even_through_another_reorg() {
     for _ in 0..2 {
         story.reorg(1);
         let owed = story.ledger.owed_nonces().unwrap();
-        assert_eq!([0, 1, 2, 3].map(|nonce| owed.reaches(HOME, SIGNER, nonce)), [true, true, true, false]);
-        assert!(!owed.reaches(FAR, SIGNER, 1));
+        assert_eq!(
+            [0, 1, 2, 3].map(|nonce| owed.reaches(flotilla_protocol::Sender::own(HOME, SIGNER), nonce)),
+            [true, true, true, false]
+        );
+        assert!(!owed.reaches(flotilla_protocol::Sender::own(FAR, SIGNER), 1));
     }
     story.redo_cursor = 2;
     story.execute(vec![crossing(1, true), crossing(2, false)]);
@@ -165,8 +168,11 @@ fn a_nonce_that_an_accounts_code_used_is_owed_too() {
     story.publish(Batch { transactions, changes: [(HOME, changes)].into(), ..Batch::default() });
     story.reorg(0);
     let owed = story.ledger.owed_nonces().unwrap();
-    assert_eq!([2, 3].map(|nonce| owed.reaches(HOME, TARGET, nonce)), [true, false]);
-    assert!(!owed.reaches(FAR, TARGET, 2));
+    assert_eq!(
+        [2, 3].map(|nonce| owed.reaches(flotilla_protocol::Sender::own(HOME, TARGET), nonce)),
+        [true, false]
+    );
+    assert!(!owed.reaches(flotilla_protocol::Sender::own(FAR, TARGET), 2));
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Balances, nonces, code and storage.
 
-use super::{Api, Reply, reads::arity};
-use crate::{error::RpcError, ledger::OwedNonces, limits, message::Params, render::Json};
+use super::{Api, Reply, next_nonce, reads::arity};
+use crate::{error::RpcError, ledger::OwedNonces, limits, message::Params, mirror::State, render::Json};
 use alloy_eips::BlockId;
 use alloy_primitives::{Address, B256, U256};
-use flotilla_protocol::{Account, Branch, Chain, Key, StateReader, Value};
+use alloy_rpc_types_eth::TransactionRequest;
+use flotilla_protocol::{Branch, Chain, Key, Refusal, Sender, StateReader, Value, nonce_key};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A read of one key.
@@ -12,8 +13,6 @@ pub(super) struct Lookup {
     key: Key,
     block: BlockId,
     show: fn(Value) -> Json,
-    /// It may ask which nonce to sign next. `cast` does so at `latest`.
-    is_next_nonce: bool,
 }
 
 impl Lookup {
@@ -21,24 +20,18 @@ impl Lookup {
         Self::of_account(params, |value| Json::of(&value.as_account().balance))
     }
 
-    pub fn nonce(params: &Params) -> Result<Self, RpcError> {
-        let read = Self::of_account(params, |value| Json::quantity(value.as_account().nonce))?;
-        Ok(Self { is_next_nonce: read.block.is_pending() || read.block.is_latest(), ..read })
+    fn nonce(params: &Params) -> Result<Self, RpcError> {
+        Self::of_account(params, |value| Json::quantity(value.as_account().nonce))
     }
 
     pub fn storage(params: &Params) -> Result<Self, RpcError> {
         let key = Key::Storage(params.required(0)?, storage_key(&params.required::<String>(1)?)?);
         let show = |value: Value| Json::of(&B256::from(value.as_word()));
-        Ok(Self { key, block: params.or_default(2)?, show, is_next_nonce: false })
+        Ok(Self { key, block: params.or_default(2)?, show })
     }
 
     fn of_account(params: &Params, show: fn(Value) -> Json) -> Result<Self, RpcError> {
-        Ok(Self {
-            key: Key::Account(params.required(0)?),
-            block: params.or_default(1)?,
-            show,
-            is_next_nonce: false,
-        })
+        Ok(Self { key: Key::Account(params.required(0)?), block: params.or_default(1)?, show })
     }
 }
 
@@ -52,15 +45,28 @@ pub(super) fn storage_key(text: &str) -> Result<U256, RpcError> {
     key.ok_or_else(|| RpcError::invalid_params("invalid hex in storage key"))
 }
 
+/// The arguments of either method that gives a nonce.
+pub(super) fn nonce_asked(home: Chain, method: &str, params: &Params) -> Result<(Sender, BlockId), RpcError> {
+    let own = Sender::own(home, params.required(0)?);
+    if method == next_nonce::OWN {
+        return params.at_most(2).and(params.or_default(1)).map(|block| (own, block));
+    }
+    let key = params.required::<String>(1).and_then(|key| storage_key(&key));
+    let key = key.map_err(|_| {
+        RpcError::invalid_params("malformed nonce key: give it as a string of up to 64 hex digits")
+    })?;
+    params.at_most(3).and(params.or_default(2)).map(|block| (Sender { key: key.into(), ..own }, block))
+}
+
+/// Whose nonce a request would use.
+pub(super) fn sender_of(home: Chain, request: &TransactionRequest) -> Result<Sender, Refusal> {
+    let is_creation = request.to.is_none_or(|to| to.is_create());
+    let key = request.access_list.as_ref().map_or(Ok(B256::ZERO), |list| nonce_key(list, is_creation))?;
+    Ok(Sender { home, signer: request.from.unwrap_or_default(), key })
+}
+
 impl Api {
-    pub(super) async fn look_up(
-        &self,
-        chain: Chain,
-        Lookup { key, block, show, is_next_nonce }: Lookup,
-    ) -> Reply {
-        if is_next_nonce && let Key::Account(signer) = key {
-            return Box::pin(self.next_nonce(chain, signer)).await.map(Json::quantity);
-        }
+    pub(super) async fn look_up(&self, chain: Chain, Lookup { key, block, show }: Lookup) -> Reply {
         Ok(show(self.mirror.state(chain, block).await?.read(chain, key).await?))
     }
 
@@ -90,13 +96,28 @@ impl Api {
         Ok(Json::of(&values))
     }
 
+    pub(super) async fn nonce(&self, (sender, block): (Sender, BlockId)) -> Reply {
+        // It may ask which nonce to sign next. `cast` does so at `latest`.
+        if block.is_pending() || block.is_latest() {
+            return Box::pin(self.next_nonce(sender)).await.map(Json::quantity);
+        }
+        self.nonce_in(&mut self.mirror.state(sender.home, block).await?, sender).await.map(Json::quantity)
+    }
+
+    pub(super) async fn nonce_in(&self, state: &mut State, sender: Sender) -> Result<u64, RpcError> {
+        let leaf = state.read(sender.home, sender.nonce_leaf()).await?;
+        let account = state.account(sender.home, sender.signer).await?;
+        Ok(sender.next_nonce_in(self.mirror.params.key_start(), &account, &leaf))
+    }
+
     /// A revoked transaction runs before its signer's new ones, unless it is dropped. So only the redo can tell.
-    async fn next_nonce(&self, chain: Chain, signer: Address) -> Result<u64, RpcError> {
-        let read =
-            || async { self.mirror.state(chain, BlockId::pending()).await?.account(chain, signer).await };
-        let (Account { nonce, .. }, owed) = self.with_owed(read).await?;
+    async fn next_nonce(&self, sender: Sender) -> Result<u64, RpcError> {
+        let read = || async {
+            self.nonce_in(&mut self.mirror.state(sender.home, BlockId::pending()).await?, sender).await
+        };
+        let (nonce, owed) = self.with_owed(read).await?;
         let Some(owed) = owed else { return Ok(nonce) };
-        let is_owed = self.workers.run(move || Ok(owed.reaches(chain, signer, nonce))).await?;
+        let is_owed = self.workers.run(move || Ok(owed.reaches(sender, nonce))).await?;
         if is_owed { Err(RpcError::NonceOwed) } else { Ok(nonce) }
     }
 
@@ -137,7 +158,8 @@ impl Api {
         };
         let params = Params::parse(params).ok()?;
         params.at_most(arity(method)?).ok()?;
-        let Lookup { key, show, is_next_nonce, .. } =
+        let is_next_nonce = method == next_nonce::OWN;
+        let Lookup { key, show, .. } =
             parse(&params).ok().filter(|read| read.block.is_latest() || read.block.is_pending())?;
         self.mirror.held(chain, &key)?;
         let branch = if is_next_nonce { Some(self.settled_branch()?) } else { None };

@@ -1,6 +1,6 @@
 //! `eth_fillTransaction`. Without it viem downloads the latest block before each send, to learn the base fee.
 
-use super::{Client, Polling, Reply, calls::SIGNATURE_BYTES, next_nonce::quantity_in};
+use super::{Client, Polling, Reply, accounts::sender_of, calls::SIGNATURE_BYTES, next_nonce::quantity_in};
 use crate::{
     clients::Charge,
     error::RpcError,
@@ -42,9 +42,7 @@ impl Client {
             priced => priced?,
         };
         if request.nonce.is_none() {
-            let from = request.from.unwrap_or_default();
-            let account = format!(r#"["{from}","pending"]"#);
-            request.nonce = Some(quantity_in(&self.next_nonce(chain, from, Some(&account), polling).await?)?);
+            request.nonce = Some(quantity_in(&self.next_nonce(sender_of(chain, &request)?, polling).await?)?);
         }
         // A nonce that is given may be shared too: after a failure, viem's `nonceManager` repeats those in flight.
         if may_vary {

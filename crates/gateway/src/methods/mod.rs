@@ -259,11 +259,9 @@ impl Client {
                 Err(RpcError::InvalidRequest("notifications not supported: use a WebSocket".into()))
             }
             ("eth_fillTransaction", _) => Box::pin(self.fill_transaction(chain, raw_params, polling)).await,
-            (next_nonce::METHOD, _) if matches!(self.origin, Origin::Client(..)) => {
-                match chain.zip(params().ok().as_ref().and_then(next_nonce::next_nonce_of)) {
-                    Some((home, signer)) => {
-                        Box::pin(self.next_nonce(home, signer, raw_params, polling)).await
-                    }
+            (next_nonce::OWN | next_nonce::KEYED, _) if matches!(self.origin, Origin::Client(..)) => {
+                match chain.and_then(|home| next_nonce::next_nonce_of(home, method, &params().ok()?)) {
+                    Some(sender) => Box::pin(self.next_nonce(sender, polling)).await,
                     None => Box::pin(self.read(chain, method, raw_params, polling)).await,
                 }
             }

@@ -1,6 +1,9 @@
 //! What only the gateway that took a transaction knows of it, added to what the log says.
 
-use super::{Api, next_nonce::next_nonce_of};
+use super::{
+    Api,
+    next_nonce::{self, next_nonce_of},
+};
 use crate::{
     message::Params,
     render::{self, Json},
@@ -31,8 +34,8 @@ impl Api {
         let hash = || params()?.required::<TxHash>(0).ok();
         let pending = || sender.raw(chain?, &hash()?);
         match method {
-            "eth_getTransactionCount" => {
-                Some(Amendment::Nonces(sender.pending_nonces(chain?, next_nonce_of(&params()?)?)))
+            next_nonce::OWN | next_nonce::KEYED => {
+                Some(Amendment::Nonces(sender.pending_nonces(next_nonce_of(chain?, method, &params()?)?)))
             }
             "eth_getTransactionByHash" => pending().map(Amendment::Transaction),
             "eth_getRawTransactionByHash" | "debug_getRawTransaction" => pending().map(Amendment::Raw),

@@ -2,7 +2,7 @@
 
 use super::{
     Api, Client, Origin, Polling, Reply,
-    accounts::Lookup,
+    accounts::{Lookup, nonce_asked},
     blocks::{fee_history_count, headers_at_once},
     pending::Amendment,
     turns,
@@ -56,7 +56,7 @@ pub(super) fn arity(method: &str) -> Option<usize> {
     Some(match method {
         "eth_call" | "eth_estimateGas" | "flotilla_getWitnessPiece" => 4,
         "eth_createAccessList" | "eth_getStorageAt" | "eth_feeHistory" | "debug_traceCall" => 3,
-        "flotilla_getProof" | "flotilla_getRecordPiece" => 3,
+        "flotilla_getProof" | "flotilla_getRecordPiece" | "flotilla_getNonce" => 3,
         "flotilla_getWitness" | "flotilla_getGenesisBytes" | "flotilla_getLogsAfter" | "eth_simulateV1" => 2,
         "eth_getUncleByBlockNumberAndIndex" | "eth_getUncleByBlockHashAndIndex" => 2,
         "eth_getStorageValues" | super::addresses::METHOD => 2,
@@ -313,7 +313,9 @@ impl Api {
             "eth_feeHistory" => self.fee_history(chain?, params).await,
 
             "eth_getBalance" => self.look_up(chain?, Lookup::balance(params)?).await,
-            "eth_getTransactionCount" => self.look_up(chain?, Lookup::nonce(params)?).await,
+            "eth_getTransactionCount" | "flotilla_getNonce" => {
+                self.nonce(nonce_asked(chain?, method, params)?).await
+            }
             "eth_getCode" => self.code(chain?, params).await,
             "eth_getStorageAt" => self.look_up(chain?, Lookup::storage(params)?).await,
             "eth_getStorageValues" => self.storage_values(chain?, params).await,

@@ -147,13 +147,13 @@ impl Api {
         Options { validates, traces_transfers }: Options,
     ) -> Result<(Ran, State), RpcError> {
         let home = request.chain_id.map_or(Ok(url), |id| self.chain_with_id(U64::from(id)))?;
-        let claimed = request.nonce;
+        let (claimed, sender) = (request.nonce, super::accounts::sender_of(home, &request));
         if request.gas > Some(room) {
             return Err(RpcError::Simulation(-38015, format!("block gas limit reached: {room} gas is left")));
         }
         let mut call = unsigned(home, request, &env)?;
         call.gas = call.gas.min(room);
-        let nonce = state.account(home, call.from).await?.nonce;
+        let nonce = self.nonce_in(&mut state, sender.map_err(refused)?).await?;
         if validates {
             call.access_list.get_or_insert_default();
             call.gas = call.gas.min(TX_GAS_CAP);

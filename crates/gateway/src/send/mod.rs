@@ -37,7 +37,7 @@ use crate::{
     mirror::Mirror,
     upstream::Upstream,
 };
-use alloy_primitives::{Address, Bytes, TxHash, map::B256Set};
+use alloy_primitives::{Bytes, TxHash, map::B256Set};
 use confirm::Unconfirmed;
 use flotilla_lanes::{Recent, Tuning};
 use flotilla_log::{Confirmed, LogClient, Status};
@@ -387,11 +387,11 @@ impl Sender {
     }
 
     /// Other senders' pending transactions that carry this account's authorizations, after the nonces of those.
-    pub fn carriers(&self, home: Chain, authority: Address) -> Vec<(u64, TxHash)> {
-        self.pending().carriers(home, authority)
+    pub fn carriers(&self, authority: flotilla_protocol::Sender) -> Vec<(u64, TxHash)> {
+        self.pending().carriers(authority)
     }
 
-    pub fn pending_nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
-        self.pending().nonces(home, signer)
+    pub fn pending_nonces(&self, sender: flotilla_protocol::Sender) -> Vec<u64> {
+        self.pending().nonces(sender)
     }
 }

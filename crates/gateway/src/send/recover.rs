@@ -147,8 +147,11 @@ fn authorizations(
             left => *left = left.saturating_sub(1),
         }
         match signed.signature().ok().and_then(|it| recover_signer(&it, signed.signature_hash())) {
-            Some(authority) if authority == signer => own += u16::from(is_next),
-            Some(authority) => carried.push(Nonce { home, signer: authority, nonce: signed.nonce }),
+            Some(authority) if authority == signer && !transaction.sender().is_keyed() => {
+                own += u16::from(is_next)
+            }
+            Some(authority) => carried
+                .push(Nonce { sender: flotilla_protocol::Sender::own(home, authority), nonce: signed.nonce }),
             None => {}
         }
     }

@@ -14,6 +14,7 @@ mod failed;
 mod gas;
 mod history;
 mod legs;
+mod nonce_keys;
 mod p256_checks;
 mod properties;
 mod proxies;

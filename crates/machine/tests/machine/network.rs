@@ -179,7 +179,10 @@ impl Network {
             assert!(executed.logs.is_empty());
             if !transaction.envelope.is_eip7702() {
                 let written = Vec::from_iter(access.writes().map(|(chain, key, _)| (chain, *key)));
-                assert_eq!(written, [(transaction.home, Key::Account(transaction.signer))]);
+                let mut own =
+                    vec![Key::Account(transaction.signer), self.env.sender(transaction).nonce_leaf()];
+                own.dedup();
+                assert_eq!(written, Vec::from_iter(own.into_iter().map(|key| (transaction.home, key))));
             }
         }
         self.state.commit(access);

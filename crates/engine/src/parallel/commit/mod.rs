@@ -31,7 +31,7 @@ use crate::{
 use alloy_primitives::Address;
 use drafts::Setback;
 use flotilla_machine::{Outcome, Tip, Touch};
-use flotilla_protocol::{Chain, Key, StateReader, Transaction, Value, weight};
+use flotilla_protocol::{Chain, Key, KeyStart, StateReader, Transaction, Value, weight};
 use foldhash::{HashMap, HashSet};
 use std::{sync::Arc, time::Duration};
 
@@ -120,7 +120,7 @@ impl<'c, 'a, 's, S: StateReader> Committer<'c, 'a, 's, S> {
         let Some(head) = drafted.drafts.heads[drafted.own.clone()].first() else {
             return self.take_slow_turn((index, transaction), guess, drafted, Ok(None), scratch);
         };
-        let tried = match self.roll.obstacle_for((head.terms.home, head.terms.signer), head.terms.gas_limit) {
+        let tried = match self.roll.obstacle_for(transaction, head.terms.gas_limit) {
             None => self.by_drafts(transaction, (drafted, guess), false, &mut scratch.regs),
             Some(obstacle) => Err(obstacle),
         };
@@ -199,8 +199,9 @@ impl<'c, 'a, 's, S: StateReader> Committer<'c, 'a, 's, S> {
                 _ => return self.by_machine(transaction, guess, [None; 2], None, scratch),
             },
             Guess::Plain(outcome, _) => {
+                // The guess took the leaf to hold this very nonce, so it has not paid for a key that starts elsewhere.
                 if self.stale_places(outcome).next().is_none()
-                    && self.next_nonce(transaction) == Some(transaction.nonce())
+                    && self.next_nonce(transaction, KeyStart::Zero) == Some(transaction.nonce())
                 {
                     return self.commit_plain(transaction, outcome).map(|()| self.stats.speculated += 1);
                 }
@@ -357,15 +358,18 @@ impl<'c, 'a, 's, S: StateReader> Committer<'c, 'a, 's, S> {
         outcome.access.touches.iter().filter(is_stale).map(|touch| (touch.chain, touch.key))
     }
 
-    /// `None` if its sender's account is not in memory, even if it was for a guess.
-    fn next_nonce(&self, transaction: &Transaction) -> Option<u64> {
-        let sender =
-            Current(&self.cells, self.setting.state).get(transaction.home, &Key::Account(transaction.signer));
-        Some(sender?.as_account().nonce)
+    /// `None` if its sender's nonce is not in memory, even if it was for a guess.
+    fn next_nonce(&self, transaction: &Transaction, start: KeyStart) -> Option<u64> {
+        self.setting
+            .plain
+            .env
+            .sender(transaction)
+            .next_nonce(start, &Current(&self.cells, self.setting.state))
     }
 
     fn nonce_is_next(&self, transaction: &Transaction) -> bool {
-        self.next_nonce(transaction).is_none_or(|next| next == transaction.nonce())
+        self.next_nonce(transaction, self.setting.plain.env.key_start)
+            .is_none_or(|next| next == transaction.nonce())
     }
 
     fn commit_plain(&mut self, transaction: &Transaction, outcome: &Outcome) -> Result<(), LeftOut> {

@@ -24,7 +24,7 @@ use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, B64, Bytes, TxHash, map::B256Map};
 use flotilla_lanes::{FairQueue, Place, Recent, Tuning};
 use flotilla_protocol::{
-    Chain, Epoch, Overload, Refusal, Session, Transaction,
+    Chain, Epoch, Overload, Refusal, Sender, Session, Transaction,
     rpc::builder::{Lane, Submission},
 };
 use flow::Flow;
@@ -41,15 +41,14 @@ const UNCLAIMED_TRANSACTIONS: usize = 28_000;
 /// A place in one sender's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct Nonce {
-    pub home: Chain,
-    pub signer: Address,
+    pub sender: Sender,
     pub nonce: u64,
 }
 
 /// The nonces that a transaction's EIP-7702 authorizations would use.
 #[derive(Default, PartialEq, Eq)]
 pub struct Authorizations {
-    /// How many of its signer's, after its own.
+    /// How many of its signer's, after its own. A keyed transaction carries those like any other's.
     pub own: u16,
     pub carried: Box<[Nonce]>,
 }
@@ -166,7 +165,10 @@ impl Pending {
         waiters.push(waiter);
         let waiting = Waiting {
             raw: transaction.raw.clone(),
-            nonce: Nonce { home: transaction.home, signer: Address::ZERO, nonce: transaction.nonce() },
+            nonce: Nonce {
+                sender: Sender { signer: Address::ZERO, ..transaction.sender() },
+                nonce: transaction.nonce(),
+            },
             authorizations: Authorizations::default(),
             lane,
             place,
@@ -219,7 +221,7 @@ impl Pending {
         };
         match signer {
             Some(signer) => {
-                (waiting.nonce.signer, waiting.stage) = (signer, Stage::Queued);
+                (waiting.nonce.sender.signer, waiting.stage) = (signer, Stage::Queued);
                 self.outbox.push(waiting.lane, waiting.gas_limit, hash);
                 self.by_nonce.insert((waiting.nonce, hash));
             }
@@ -252,7 +254,7 @@ impl Pending {
             (waiting.stage, waiting.forwarded_in) = (Stage::Forwarded, Some(epoch));
             oldest = Some(oldest.map_or(waiting.since(), |oldest| waiting.since().min(oldest)));
             bytes += waiting.raw.len();
-            let (raw, signer) = (waiting.raw.clone(), waiting.nonce.signer);
+            let (raw, signer) = (waiting.raw.clone(), waiting.nonce.sender.signer);
             let waited_ms = u16::try_from(waited.as_millis()).unwrap_or(u16::MAX);
             let Waiting { lane, expires_at_ms, .. } = *waiting;
             batch.push(Submission { raw, signer, hash, lane, waited_ms, expires_at_ms });
@@ -284,7 +286,7 @@ impl Pending {
     /// The transactions that a builder may have received, with their home chains.
     pub fn forwarded(&self) -> Vec<(Chain, TxHash)> {
         let forwarded = self.waiting.iter().filter(|(_, waiting)| waiting.forwarded_in.is_some());
-        forwarded.map(|(hash, waiting)| (waiting.nonce.home, *hash)).collect()
+        forwarded.map(|(hash, waiting)| (waiting.nonce.sender.home, *hash)).collect()
     }
 
     fn requeue(&mut self) {
@@ -318,7 +320,7 @@ impl Pending {
     }
 
     pub fn home_of(&self, hash: &TxHash) -> Option<Chain> {
-        Some(self.waiting.get(hash)?.nonce.home)
+        Some(self.waiting.get(hash)?.nonce.sender.home)
     }
 
     /// `None` until its signer is known.
@@ -327,21 +329,21 @@ impl Pending {
     }
 
     /// The nonces of one sender's transactions, in order, each with those of its own authorizations.
-    pub fn nonces(&self, home: Chain, signer: Address) -> Vec<u64> {
+    pub fn nonces(&self, sender: Sender) -> Vec<u64> {
         let used = |(held, hash): &(Nonce, TxHash)| {
             let more = self.waiting.get(hash).map_or(0, |waiting| waiting.authorizations.own);
             held.nonce..=held.nonce.saturating_add(more.into())
         };
-        self.by_nonce.range(all_of(home, signer)).flat_map(used).collect()
+        self.by_nonce.range(all_of(sender)).flat_map(used).collect()
     }
 
-    pub fn carriers(&self, home: Chain, authority: Address) -> Vec<(u64, TxHash)> {
-        let carried = self.by_authorization.range(all_of(home, authority));
+    pub fn carriers(&self, authority: Sender) -> Vec<(u64, TxHash)> {
+        let carried = self.by_authorization.range(all_of(authority));
         carried.map(|(carried, hash)| (carried.nonce, *hash)).collect()
     }
 }
 
-fn all_of(home: Chain, signer: Address) -> RangeInclusive<(Nonce, TxHash)> {
-    let at = |nonce, byte| (Nonce { home, signer, nonce }, TxHash::repeat_byte(byte));
+fn all_of(sender: Sender) -> RangeInclusive<(Nonce, TxHash)> {
+    let at = |nonce, byte| (Nonce { sender, nonce }, TxHash::repeat_byte(byte));
     at(0, 0)..=at(u64::MAX, u8::MAX)
 }

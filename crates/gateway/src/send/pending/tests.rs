@@ -104,7 +104,7 @@ fn a_refusal_ends_a_send_at_once_even_behind_an_earlier_nonce() {
         assert!(matches!(second.try_recv(), Ok(Outcome::Refused(told)) if told == refusal));
         pending.sweep(now);
         assert!(pending.take_batch(1, 1, now).is_empty());
-        assert_eq!(pending.nonces(HOME, SIGNER), [0]);
+        assert_eq!(pending.nonces(flotilla_protocol::Sender::own(HOME, SIGNER)), [0]);
     }
 }
 
@@ -165,10 +165,10 @@ fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
 #[test]
 fn expiry_is_not_a_refusal() {
     let (mut pending, mut outcome) = forwarded(1);
-    assert_eq!(pending.nonces(HOME, SIGNER), [0]);
+    assert_eq!(pending.nonces(flotilla_protocol::Sender::own(HOME, SIGNER)), [0]);
     pending.sweep(Instant::now() + 2 * limits::PENDING_LIFETIME);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Unknown(_))));
-    assert!(pending.nonces(HOME, SIGNER).is_empty());
+    assert!(pending.nonces(flotilla_protocol::Sender::own(HOME, SIGNER)).is_empty());
 }
 
 /// Offers transactions to a gateway that checks 2,000 signatures a second, and whose builder is instant. Returns how
@@ -272,7 +272,7 @@ fn every_nonce_is_listed_once_its_signer_is_known_and_until_then_none_is_sure() 
         assert_eq!(pending.oldest_unrecovered(), oldest.map(came));
     }
     drop(pending.executed(&hash(0), None, came(3)));
-    assert_eq!(pending.nonces(HOME, SIGNER), [1, 2]);
+    assert_eq!(pending.nonces(flotilla_protocol::Sender::own(HOME, SIGNER)), [1, 2]);
 }
 
 #[test]
@@ -281,10 +281,10 @@ fn a_refused_rival_leaves_the_nonce_listed() {
     let rival = call(HOME, TARGET, vec![1]);
     pending.admit(rival.clone(), &Marks::of(&rival), now).unwrap();
     pending.recovered(rival.hash, Some(SIGNER));
-    assert_eq!(pending.nonces(HOME, SIGNER), [0, 0]);
+    assert_eq!(pending.nonces(flotilla_protocol::Sender::own(HOME, SIGNER)), [0, 0]);
     pending.take_batch(1, 1, Instant::now());
     pending.refused(1, rival.hash, Refusal::NonceTaken);
-    assert_eq!((pending.len(), pending.nonces(HOME, SIGNER)), (1, vec![0]));
+    assert_eq!((pending.len(), pending.nonces(flotilla_protocol::Sender::own(HOME, SIGNER))), (1, vec![0]));
 }
 
 #[test]
