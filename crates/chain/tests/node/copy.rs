@@ -32,7 +32,7 @@ async fn a_wiped_node_copies_from_two_others_while_slots_go_on() {
     rig.launch("whole", Filled(0));
     while !rig.running["whole"].1.get() {
         assert!(!rig.running["whole"].0.is_finished());
-        rig.advance(1).await;
+        rig.advance_in_step().await;
     }
     rig.advance(6).await;
     rig.expect_everything().await;

@@ -191,6 +191,22 @@ impl Rig {
         }
     }
 
+    /// Makes a slot, and waits for the nodes that have shards. A loop of [`Self::advance`] can outrun them on a busy
+    /// machine, and a node that only falls behind is rightly never ready.
+    async fn advance_in_step(&mut self) {
+        self.advance(1).await;
+        let last = self.builder.status().await.unwrap().finalized;
+        for name in self.running.keys() {
+            let peer = self.log.nodes.operator().peer(self.log.nodes.cluster.node(name).unwrap());
+            let reached = async {
+                while matches!(peer.call(&Progress, PATIENCE).await, Ok(Ok(slot)) if slot < last) {
+                    sleep(Duration::from_millis(10)).await;
+                }
+            };
+            tokio::time::timeout(PATIENCE, reached).await.unwrap();
+        }
+    }
+
     async fn reorg(&mut self, depth: u64) {
         let reorg = self.log.operator().reorg(depth, Vec::new()).await.unwrap();
         self.model.rewind(reorg.fork.slot());

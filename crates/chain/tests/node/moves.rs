@@ -34,7 +34,7 @@ impl Rig {
         while !done(self).await {
             assert!(tokio::time::Instant::now() < deadline, "gave up waiting until {what}");
             assert!(self.running.values().all(|(task, _)| !task.is_finished()), "a node has stopped");
-            self.advance(1).await;
+            self.advance_in_step().await;
             sleep(Duration::from_millis(30)).await;
         }
     }
