@@ -8,7 +8,10 @@ use crate::{
     tagged,
 };
 use bytes::Bytes;
-use flotilla_protocol::{cluster::NodeSpec, rpc::Request};
+use flotilla_protocol::{
+    cluster::{NodeSpec, Role},
+    rpc::Request,
+};
 use futures::future::BoxFuture;
 use serde::Serialize;
 use std::{io, sync::Arc, time::Duration};
@@ -141,6 +144,11 @@ impl Network {
     /// The name that other nodes see.
     pub fn name(&self) -> &str {
         &self.holder.name
+    }
+
+    /// `None` for the operator.
+    pub fn role(&self) -> Option<Role> {
+        self.holder.role
     }
 
     /// Why the last attempt to connect to this node showed that none can work.

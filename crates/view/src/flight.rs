@@ -1,6 +1,7 @@
 //! Takes reads to the nodes that own their keys: directly if a request is for one node, and otherwise through a relay.
 //!
-//! A relay only saves packets. Whatever does not come in time is asked of another copy, and then of the owner itself.
+//! A relay only saves packets. The slowest few of its answers are [hedged](hedge). Whatever is overdue even so is asked of
+//! another copy through another relay, and then of the owner itself.
 
 use crate::{
     FetchError, Urgency,
@@ -62,7 +63,8 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
         return end();
     }
     dispatch(replicas, number);
-    let relay = (parts.len() > 1).then(|| &nodes[group.relay(nodes, 0)]);
+    let relay = (parts.len() > 1).then(|| &nodes[group.relay(nodes)]);
+    relay.inspect(|relay| relay.note_relaying(started));
     let owners = Vec::from_iter(parts.iter().map(|part| &nodes[part.node]));
     let requests = Vec::from_iter(parts.iter().map(|part| (part.node, part.request())));
     let (patience, replies) = match relay {
@@ -74,7 +76,9 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
         Some(relay) => {
             metrics::counter!("flotilla_view_read_requests_total", "route" => "relayed").increment(1);
             let judge = |(place, answer): (usize, Result<_, _>)| {
-                group.took(started.elapsed());
+                let wait = started.elapsed();
+                group.took(wait);
+                replicas.tail.lock().add(wait);
                 (place, answer.map_err(|error| owners[place].refused(error)))
             };
             let replies = relay.relay(Relay { placement: replicas.placement.version, requests });
@@ -84,16 +88,26 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
             )
         }
     };
-    let patience = patience + WAIT_PER_KEY * parts.iter().map(|part| part.keys.len() as u32).sum();
+    let for_keys = WAIT_PER_KEY * parts.iter().map(|part| part.keys.len() as u32).sum();
+    let (patience, tail) = (patience + for_keys, replicas.tail.lock().0 + for_keys);
 
     let mut open = Vec::from_iter(parts.into_iter().map(|part| Some(Arc::new(part))));
     let (mut replies, mut overdue) = (pin!(replies.fuse()), pin!(sleep(patience)));
-    let (mut is_counted, mut is_pursued) = (true, false);
+    let (mut in_tail, mut may_hedge) = (pin!(sleep(tail)), relay.is_some());
+    let (mut is_counted, mut is_pursued, mut owing) = (true, false, relay);
     loop {
         let reply = tokio::select! {
             biased;
-            reply = replies.next() => reply,
+            reply = replies.next() => {
+                owing.take().inspect(|relay| relay.note_relayed());
+                reply
+            }
             () = &mut overdue, if !is_pursued => None,
+            () = &mut in_tail, if may_hedge && !is_pursued => {
+                may_hedge = false;
+                open.iter().flatten().for_each(|part| hedge(replicas, part));
+                continue;
+            }
         };
         if let Some(answers) = reply {
             settle(replicas, answers.into_iter().filter_map(|(at, answer)| Some((open[at].take()?, answer))));
@@ -114,6 +128,26 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
             end();
         }
     }
+}
+
+/// Asks another copy directly, if the budget allows. That takes one round trip, and avoids both the relay and the owner,
+/// either of which may be the slow one. Nothing counts on it, so its failure is not passed on.
+fn hedge(replicas: &Arc<Replicas>, part: &Part) {
+    let now = Instant::now();
+    let Some(first) = part.keys.iter().find(|wanted| wanted.is_needed()) else { return };
+    let other = replicas.choose_for_read(first.shard, &[part.node], now);
+    let node = other.filter(|other| !replicas.nodes[*other].is_down()).unwrap_or(part.node);
+    if !replicas.repeats.lock().spend_spare(now) {
+        return;
+    }
+    metrics::counter!("flotilla_view_read_requests_total", "route" => "hedged").increment(1);
+    let held = part.keys.iter().filter(|wanted| replicas.holders(wanted.shard).contains(&node));
+    let (part, replicas) = (Part { node, keys: held.cloned().collect() }, replicas.clone());
+    tokio::spawn(async move {
+        if let Ok(values) = replicas.nodes[node].call(&part.request(), SMALL).await {
+            _ = Delivery::default().add(&part, &replicas.nodes[node], values);
+        }
+    });
 }
 
 /// Gives readers their values, and asks other copies for those that were refused.

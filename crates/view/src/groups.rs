@@ -1,14 +1,14 @@
 //! Splits a large cluster's chain nodes into fixed groups, and says which member relays for each.
 //!
-//! A reader keeps to one relay while that does well. So the connections in use are few and busy, and their requests
-//! carry TCP's acknowledgements.
+//! A reader keeps to a few relays, and gives a request to the first that is free. So the connections in use are few and
+//! busy, no relay has all the load, and one that stalls holds up only one request.
 
 use crate::{
     pacing::{MAX_PARTS, Queue},
     replicas::{Latency, NodeId, Replica},
 };
 use parking_lot::Mutex;
-use std::{ops::Range, time::Duration};
+use std::{cmp::Reverse, collections::HashSet, ops::Range, time::Duration};
 use tokio::time::Instant;
 
 /// With no more nodes than this, each is a group by itself and nothing is relayed.
@@ -29,27 +29,37 @@ pub(crate) fn group_size(nodes: usize) -> usize {
 pub(crate) struct Group {
     pub members: Range<NodeId>,
     pub queue: Mutex<Queue>,
-    /// The place among the members of the relay that this reader prefers.
-    preferred: usize,
+    /// The members, in the order in which this reader prefers them as relays.
+    preferred: Vec<NodeId>,
     /// Of relayed answers, which take two round trips.
     latency: Mutex<Latency>,
 }
 
 impl Group {
     /// Readers that differ in `seed` prefer different relays.
-    pub fn new(members: Range<NodeId>, groups: usize, seed: usize) -> Self {
+    pub fn new(members: Range<NodeId>, serve_bulk: &HashSet<NodeId>, groups: usize, seed: usize) -> Self {
         let queue = Queue::new(groups, Instant::now()).into();
-        Self { preferred: seed % members.len(), members, queue, latency: Mutex::default() }
+        let mut preferred = Vec::from_iter(members.clone());
+        preferred.rotate_left(seed % members.len());
+        preferred.sort_by_key(|member| serve_bulk.contains(member));
+        Self { preferred, members, queue, latency: Mutex::default() }
     }
 
-    /// The best member for the job. Callers that vary `turn` take each of those that are equally good.
-    pub fn relay(&self, nodes: &[Replica], turn: usize) -> NodeId {
-        let in_order = self.members.clone().cycle().skip(self.preferred).take(self.members.len());
-        let (relays, now) =
-            (in_order.filter(|member| !nodes[*member].is_down()).take(RELAYS), Instant::now());
-        let best =
-            relays.cycle().skip(turn % RELAYS).take(RELAYS).min_by_key(|id| nodes[*id].reluctance(now));
-        best.unwrap_or(self.members.start + self.preferred)
+    /// The best member to relay a read: one that is free, or else the one that has been silent for the least time.
+    pub fn relay(&self, nodes: &[Replica]) -> NodeId {
+        let now = Instant::now();
+        let rank = |id: &NodeId| (nodes[*id].reluctance(now), nodes[*id].owes_since().map(Reverse));
+        self.relays(nodes).min_by_key(rank).unwrap_or(self.preferred[0])
+    }
+
+    /// Callers that vary `turn` take each of the relays that are equally good.
+    pub fn relay_in_turn(&self, nodes: &[Replica], turn: usize) -> NodeId {
+        let (in_turn, now) = (self.relays(nodes).cycle().skip(turn % RELAYS).take(RELAYS), Instant::now());
+        in_turn.min_by_key(|id| nodes[*id].reluctance(now)).unwrap_or(self.preferred[0])
+    }
+
+    fn relays(&self, nodes: &[Replica]) -> impl Iterator<Item = NodeId> + Clone {
+        self.preferred.iter().copied().filter(|member| !nodes[*member].is_down()).take(RELAYS)
     }
 
     pub fn patience(&self) -> Duration {

@@ -119,6 +119,21 @@ fn fill(parts: &mut Vec<Part>, room: &mut usize, waiting: &mut Waiting) {
     }
 }
 
+/// The wait that only one answer in [`ONE_IN`](Self::ONE_IN) exceeds. Each answer moves it a step, so a long stall
+/// counts for no more than a short one.
+pub(crate) struct Tail(pub Duration);
+
+impl Tail {
+    /// At the full size, that many hedges just fit the budget.
+    const ONE_IN: f64 = 32.0;
+    const STEP: f64 = 1.0 / 8192.0;
+
+    pub fn add(&mut self, wait: Duration) {
+        let steps = if wait >= self.0 { Self::ONE_IN - 1.0 } else { -1.0 };
+        self.0 = self.0.mul_f64(1.0 + steps * Self::STEP);
+    }
+}
+
 /// The budget for repeating requests that are only late, so that a slow network is not given much more work.
 pub(crate) struct Repeats {
     /// When the budget will be whole again.
@@ -127,7 +142,16 @@ pub(crate) struct Repeats {
 
 impl Repeats {
     pub fn spend(&mut self, now: Instant) -> bool {
-        let has_room = self.restored_at < now + REPEAT_GAP * REPEAT_BURST;
+        self.spend_of(REPEAT_BURST, now)
+    }
+
+    /// The same for a hedge, which leaves half of the burst to requests that are overdue.
+    pub fn spend_spare(&mut self, now: Instant) -> bool {
+        self.spend_of(REPEAT_BURST / 2, now)
+    }
+
+    fn spend_of(&mut self, burst: u32, now: Instant) -> bool {
+        let has_room = self.restored_at < now + REPEAT_GAP * burst;
         if has_room {
             self.restored_at = self.restored_at.max(now) + REPEAT_GAP;
         }

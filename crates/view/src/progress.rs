@@ -57,7 +57,7 @@ impl Shards {
         if group.members.len() > 1 {
             let requests = group.members.clone().map(|member| (member, Progress)).collect();
             let request = Relay { placement: self.replicas.placement.version, requests };
-            let replies = nodes[group.relay(nodes, lap)].relay(request);
+            let replies = nodes[group.relay_in_turn(nodes, lap)].relay(request);
             relayed = replies.take_until(sleep(INTERVAL / 2)).concat().await;
         }
         let settle = async |(place, member): (usize, NodeId)| {

@@ -25,6 +25,8 @@ use tokio::{
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
 /// How long an answer waits for others to share its reply.
 const LINGER: Duration = Duration::from_millis(2);
+/// The relay's own answer is ahead of the others by a round trip.
+const OWN_LINGER: Duration = Duration::from_millis(8);
 /// The most requests whose stragglers are kept.
 const MOST_KEPT: usize = 1024;
 
@@ -33,6 +35,7 @@ type Calls<T> = FuturesUnordered<BoxFuture<'static, Option<(usize, T)>>>;
 type Kept<T> = (u64, Instant, Calls<T>);
 
 struct Relayer<R: Relayable> {
+    name: String,
     shards: Shards,
     /// Oldest first.
     kept: Mutex<VecDeque<Kept<R::Response>>>,
@@ -46,12 +49,13 @@ pub fn add_relay_routes(
     vetter: Vetter,
 ) -> Router {
     let shards = Shards::following(network, placements, vetter);
-    Relayer::<Progress>::serve(Relayer::<Read>::serve(router, shards.clone()), shards)
+    let router = Relayer::<Read>::serve(router, network.name(), shards.clone());
+    Relayer::<Progress>::serve(router, network.name(), shards)
 }
 
 impl<R: Relayable> Relayer<R> {
-    fn serve(router: Router, shards: Shards) -> Router {
-        let starter = Arc::new(Self { shards, kept: Mutex::default() });
+    fn serve(router: Router, name: &str, shards: Shards) -> Router {
+        let starter = Arc::new(Self { name: name.into(), shards, kept: Mutex::default() });
         let collector = starter.clone();
         router
             .route(move |request: Relay<R>| starter.clone().start(request))
@@ -64,6 +68,9 @@ impl<R: Relayable> Relayer<R> {
             return Err(ShardError::TooLarge);
         }
         metrics::counter!("flotilla_chain_relayed_requests_total").increment(requests.len() as u64);
+        let is_own =
+            |(node, _): &(usize, R)| replicas.nodes.get(*node).is_some_and(|it| it.name == self.name);
+        let own = requests.iter().position(is_own);
         let ask = |(place, (node, request)): (usize, (usize, R))| {
             let replicas = replicas.clone();
             async move { Some((place, replicas.nodes.get(node)?.answer(&request, LONGEST_WAIT).await?)) }
@@ -75,7 +82,7 @@ impl<R: Relayable> Relayer<R> {
             .enumerate()
             .map(ask)
             .collect();
-        Ok(self.reply(calls).await)
+        Ok(self.reply(calls, own).await)
     }
 
     async fn collect(self: Arc<Self>, ticket: u64) -> Result<Relayed<R::Response>, ShardError> {
@@ -83,14 +90,16 @@ impl<R: Relayable> Relayer<R> {
             let mut kept = self.kept.lock();
             kept.iter().rposition(|(other, ..)| *other == ticket).and_then(|at| kept.remove(at))
         };
-        Ok(self.reply(calls.map(|(.., calls)| calls).unwrap_or_default()).await)
+        Ok(self.reply(calls.map(|(.., calls)| calls).unwrap_or_default(), None).await)
     }
 
-    async fn reply(&self, mut calls: Calls<R::Response>) -> Relayed<R::Response> {
+    /// `own` is the place of the request that this node answers itself.
+    async fn reply(&self, mut calls: Calls<R::Response>, own: Option<usize>) -> Relayed<R::Response> {
         let (mut answers, mut deadline) = (Vec::new(), Instant::now() + LONGEST_WAIT);
         while let Ok(Some(ended)) = timeout_at(deadline, calls.next()).await {
             if let Some(answer) = ended {
-                deadline = deadline.min(Instant::now() + LINGER);
+                let linger = if Some(answer.0) == own { OWN_LINGER } else { LINGER };
+                deadline = deadline.min(Instant::now() + linger);
                 answers.push(answer);
             }
         }

@@ -4,12 +4,13 @@ use crate::{
     Trust, Vetter,
     groups::{Group, group_size},
     lookups::Lookups,
-    pacing::Repeats,
+    pacing::{Repeats, Tail},
     shards::{FetchError, SMALL, Waits},
 };
 use flotilla_net::{Network, Peer, health::shun_time};
 use flotilla_protocol::{
     Chain, Placement, Shard, Slot,
+    cluster::Role,
     rpc::{
         Request,
         shard::{Collect, Relay, Relayable, Relayed, ShardError},
@@ -19,6 +20,7 @@ use foldhash::quality::FixedState;
 use futures::{Stream, stream};
 use parking_lot::Mutex;
 use std::{
+    collections::HashSet,
     hash::{BuildHasher, RandomState},
     marker::PhantomData,
     sync::{Arc, atomic::AtomicUsize},
@@ -49,6 +51,8 @@ struct Health {
     shunned_until: Instant,
     /// What it said at its last poll, if it has had one.
     progress: Option<Option<Slot>>,
+    /// Since when it has had reads to relay, and has not replied.
+    owes_since: Option<Instant>,
 }
 
 /// A moving average.
@@ -136,6 +140,18 @@ impl Replica {
         (health.progress == Some(None), health.shunned_until.max(now))
     }
 
+    pub fn owes_since(&self) -> Option<Instant> {
+        self.health.lock().owes_since
+    }
+
+    pub fn note_relaying(&self, now: Instant) {
+        self.health.lock().owes_since.get_or_insert(now);
+    }
+
+    pub fn note_relayed(&self) {
+        self.health.lock().owes_since = None;
+    }
+
     pub fn shun(&self) {
         self.shun_after(Duration::ZERO);
     }
@@ -157,6 +173,20 @@ impl Replica {
     }
 }
 
+/// A witness fills a small machine's link for longer than a builder's read may take, so different copies serve the two.
+#[derive(Clone, Copy)]
+pub(crate) enum Duty {
+    ColdReads,
+    Bulk,
+}
+
+impl Duty {
+    /// Every reader must find the same. Counting ones spreads a duty evenly, wherever in the placement the copies lie.
+    fn turn(self, copies: &[NodeId]) -> usize {
+        (copies[0].count_ones() as usize + self as usize) % copies.len()
+    }
+}
+
 /// The nodes of one placement.
 pub(crate) struct Replicas {
     pub placement: Arc<Placement>,
@@ -166,8 +196,12 @@ pub(crate) struct Replicas {
     /// How many turns groups have had to be polled.
     pub polled: AtomicUsize,
     pub repeats: Mutex<Repeats>,
+    /// Of relayed answers.
+    pub tail: Mutex<Tail>,
     /// Decides which copies and relays this reader prefers.
     seed: FixedState,
+    /// Whether receipts wait for its reads.
+    is_builder: bool,
     /// A permit for each that may be in flight.
     pub lookups: Semaphore,
     pub lines: Lookups,
@@ -189,6 +223,7 @@ impl Replicas {
                 latency: Latency::default(),
                 shunned_until: Instant::now(),
                 progress: None,
+                owes_since: None,
             });
             nodes.push(Replica {
                 name: holder.name.clone(),
@@ -200,8 +235,11 @@ impl Replicas {
         let group_size = group_size(nodes.len());
         let (seed, groups) =
             (FixedState::with_seed(RandomState::new().hash_one(0)), nodes.len().div_ceil(group_size));
+        let copied = holders.iter().flatten().filter(|copies| copies.len() > 1);
+        let serve_bulk = HashSet::from_iter(copied.map(|copies| copies[Duty::Bulk.turn(copies)]));
         let group = |first| {
-            Group::new(first..nodes.len().min(first + group_size), groups, seed.hash_one((first, 0)) as usize)
+            let members = first..nodes.len().min(first + group_size);
+            Group::new(members, &serve_bulk, groups, seed.hash_one((first, 0)) as usize)
         };
         Self {
             groups: (0..nodes.len()).step_by(group_size).map(group).collect(),
@@ -209,7 +247,9 @@ impl Replicas {
             nodes,
             polled: 0.into(),
             repeats: Repeats { restored_at: Instant::now() }.into(),
+            tail: Tail(LEAST_PATIENCE).into(),
             seed,
+            is_builder: network.role() == Some(Role::Builder),
             lookups: Semaphore::new(LOOKUPS_IN_FLIGHT),
             lines: Lookups::default(),
             holders,
@@ -244,6 +284,14 @@ impl Replicas {
 
     /// One reader keeps to one copy of shards that have the same holders, which makes for fewer and fuller requests.
     pub fn choose_for_read(&self, shard: Shard, tried: &[NodeId], now: Instant) -> Option<NodeId> {
-        self.choose(shard, self.seed.hash_one(self.holders(shard).first()?) as usize, tried, now)
+        let any = self.seed.hash_one(self.holders(shard).first()?) as usize;
+        let on_duty = self.turn_of(Duty::ColdReads, shard).filter(|_| self.is_builder);
+        self.choose(shard, on_duty.unwrap_or(any), tried, now)
+    }
+
+    /// The turn at which the copy with this duty comes first. Only a large cluster's copies have duties.
+    pub fn turn_of(&self, duty: Duty, shard: Shard) -> Option<usize> {
+        let copies = self.holders(shard);
+        (self.group_size > 1 && !copies.is_empty()).then(|| duty.turn(copies))
     }
 }

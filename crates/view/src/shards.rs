@@ -6,7 +6,7 @@
 use crate::{
     Answers, ChainKey, Distrust, Urgency, Vetter, flight,
     pieces::{join_pages, join_pieces},
-    replicas::{NodeId, Replicas},
+    replicas::{Duty, NodeId, Replicas},
     wanted::Wanted,
 };
 use flotilla_net::{Alarm, Network};
@@ -327,7 +327,8 @@ impl Shards {
         mut tried: Vec<NodeId>,
     ) -> BoxFuture<'a, Result<(T, NodeId), FetchError>> {
         Box::pin(async move {
-            let turn = self.shared.turn.fetch_add(1, Relaxed);
+            let of_bulk = self.replicas.turn_of(Duty::Bulk, shard).filter(|_| R::BULK);
+            let turn = of_bulk.unwrap_or_else(|| self.shared.turn.fetch_add(1, Relaxed));
             let node =
                 self.replicas.choose(shard, turn, &tried, Instant::now()).ok_or(FetchError::NoCopy(shard))?;
             tried.push(node);

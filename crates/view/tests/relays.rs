@@ -24,10 +24,11 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use std::{
     collections::{HashMap, HashSet},
+    ops::Range,
     sync::{Arc, OnceLock},
     time::Duration,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 const CHAIN: Chain = Chain::new(1).unwrap();
 const ONE_WAY: Duration = Duration::from_millis(1);
@@ -70,6 +71,39 @@ struct World {
     routers: OnceLock<Vec<Router>>,
     faults: Mutex<HashMap<usize, Fault>>,
     calls: Mutex<Vec<Call>>,
+    noise: Mutex<Option<Noise>>,
+}
+
+/// Uneven links, and hosts that now and then withhold a node's only core.
+struct Noise {
+    random: StdRng,
+    /// Each node's current or next stall.
+    stalls: HashMap<usize, Range<Instant>>,
+}
+
+impl Noise {
+    const MEAN_STALL: Duration = Duration::from_millis(30);
+    const MEAN_CALM: Duration = Duration::from_secs(2);
+
+    fn draw(&mut self, mean: Duration) -> Duration {
+        mean.mul_f64(-(1.0 - self.random.random::<f64>()).ln())
+    }
+
+    /// When a node can take a message that is sent now.
+    fn arrival(&mut self, from: usize, to: usize) -> Instant {
+        let now = Instant::now();
+        if from == to {
+            return now;
+        }
+        let arrival = now + ONE_WAY + self.draw(ONE_WAY / 2);
+        let mut stall = self.stalls.remove(&to).unwrap_or(now..now);
+        while stall.end <= arrival {
+            let start = stall.end + self.draw(Self::MEAN_CALM);
+            stall = start..start + self.draw(Self::MEAN_STALL);
+        }
+        self.stalls.insert(to, stall.clone());
+        if to != READER && stall.contains(&arrival) { stall.end } else { arrival }
+    }
 }
 
 /// As a transport, its `to` means nothing.
@@ -95,7 +129,7 @@ impl Channel for Link {
         let Self { ref world, from, to } = *self;
         world.calls.lock().push(Call { from, to, method });
         let exchange = async move {
-            sleep(ONE_WAY).await;
+            world.travel(from, to).await;
             match (world.fault(from), world.fault(to)) {
                 (_, Fault::Dead) => return Err(CallError::NotSent("refused".into())),
                 (_, Fault::Paused) => pending().await,
@@ -108,7 +142,7 @@ impl Channel for Link {
             }
             let answer =
                 world.routers.get().unwrap()[to].dispatch(&Caller::operator(), method.as_bytes(), body).await;
-            sleep(ONE_WAY).await;
+            world.travel(to, from).await;
             Ok(answer?)
         };
         Box::pin(async move {
@@ -118,12 +152,21 @@ impl Channel for Link {
 }
 
 impl World {
+    fn travel(&self, from: usize, to: usize) -> Sleep {
+        self.noise
+            .lock()
+            .as_mut()
+            .map_or_else(|| sleep(ONE_WAY), |noise| sleep_until(noise.arrival(from, to)))
+    }
+
     fn fault(&self, node: usize) -> Fault {
         self.faults.lock().get(&node).copied().unwrap_or_default()
     }
 
     fn network(self: &Arc<Self>, from: usize) -> Network {
-        Network::simulated(Caller::operator(), Arc::new(Link { world: self.clone(), from, to: from }))
+        let role = Some(if from == READER { Role::Builder } else { Role::Chain });
+        let holder = Caller { name: format!("chain-{from}").into(), role };
+        Network::simulated(holder, Arc::new(Link { world: self.clone(), from, to: from }))
     }
 
     fn read(&self, node: usize, shard: Shard, request: Read) -> Result<Values, ShardError> {
@@ -190,7 +233,7 @@ fn value_at(slot: Slot, key: &Key) -> Value {
     Value::word(U256::from_be_bytes(key.path().0) ^ U256::from(slot))
 }
 
-fn keys(slots: std::ops::Range<u64>) -> Vec<ChainKey> {
+fn keys(slots: Range<u64>) -> Vec<ChainKey> {
     slots.map(|slot| (CHAIN, Key::Storage(Address::ZERO, U256::from(slot)))).collect()
 }
 
@@ -389,6 +432,56 @@ async fn paced_reads_go_at_once_when_few_and_keep_to_a_budget_when_many() {
             (join_all((0..1_000).map(read)).await.into_iter().max().unwrap(), rig.calls().len());
         assert!(wait <= millis(longest) && calls <= most_calls, "{wait:?}, {calls} calls");
     }
+}
+
+/// The load is that of 512 nodes at 40,000 transactions a second, and each node stalls for 1.5% of the time.
+#[tokio::test(start_paused = true)]
+async fn stalls_of_single_nodes_hardly_show_in_the_tail_and_cost_few_requests() {
+    const KEYS_A_MS: u64 = 46;
+    const SECONDS: u64 = 4;
+    let rig = Rig::new(512, 2);
+    *rig.world.noise.lock() = Some(Noise { random: StdRng::seed_from_u64(1), stalls: HashMap::new() });
+    let (reader, mut answers) = tokio::sync::mpsc::unbounded_channel();
+    let began = Instant::now();
+    let ask = async {
+        for ms in 0..SECONDS * 1_000 {
+            sleep_until(began + millis(ms)).await;
+            let keys = keys(ms * KEYS_A_MS..(ms + 1) * KEYS_A_MS);
+            rig.shards.ask_for(0..=9, keys, Urgency::Paced, reader.clone());
+        }
+        drop(reader);
+    };
+    let mut waits = Vec::new();
+    let take = async {
+        while let Some(answer) = answers.recv().await {
+            for (_, key) in answer.unwrap().keys {
+                let Key::Storage(_, number) = key else { unreachable!() };
+                waits.push(began.elapsed().as_millis() as u64 - number.to::<u64>() / KEYS_A_MS);
+            }
+        }
+    };
+    tokio::join!(ask, take);
+    waits.sort_unstable();
+    let [p50, p99, p998] = [500, 990, 998].map(|share| waits[waits.len() * share / 1_000]);
+    let mut calls = HashMap::<_, u64>::new();
+    rig.calls().iter().for_each(|call| *calls.entry(call.from).or_default() += 1);
+    let own = calls.remove(&READER).unwrap() / SECONDS;
+    let busiest = calls.values().max().unwrap() / SECONDS;
+    println!("{p50}, {p99} and {p998} ms; {own} requests a second, and {busiest} by the busiest relay");
+    assert!(p99 <= 22 && p998 <= 28 && own <= 5_800);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_builder_neither_reads_from_the_copies_that_serve_bulk_nor_relays_through_them() {
+    let rig = Rig::new(64, 2);
+    let asked = || HashSet::<_>::from_iter(rig.calls().iter().map(|call| call.to));
+    rig.rounds(10, 400).await;
+    let for_reads = asked();
+    for slot in 0..96 {
+        rig.shards.parts(CHAIN, slot, None).await.unwrap();
+    }
+    let for_bulk = asked();
+    assert!(for_reads.len() == 32 && for_bulk.len() == 32 && for_reads.is_disjoint(&for_bulk));
 }
 
 #[tokio::test(start_paused = true)]
