@@ -167,6 +167,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [All 64 chains at 50 GB: what 512 chain nodes broke](five-hundred-nodes.md)
 - [The capped rehearsal](capped-rehearsal.md)
 - [The full size](full-size.md)
+- [The full size, with shares and the stream](full-size-with-shares.md)
 - [The highest rate on separate machines](ceiling-on-machines.md)
 - [Where a transaction's CPU goes](cpu-by-role.md)
 - [One machine, before and after the redesign](redesign-on-one-machine.md)

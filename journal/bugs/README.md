@@ -581,3 +581,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [U45: `check` passed a breach of promise 15](U45-check-passed-promise-15.md)
 - [Popular contracts were taken for storms (in part)](popular-contracts-taken-for-storms.md)
 - [A stopping gateway could drop committed receipts](stopping-gateway-drops-receipts.md)
+- [A test of relief raced the gateway's way round a cut](relief-test-raced-the-relay.md)

@@ -23,6 +23,7 @@ struct Links {
 
 const HOUR_MS: u64 = 3_600_000;
 const NODES: [&str; 5] = ["builder-0", "builder-1", "gateway-0", "chain-0", "chain-1"];
+const VOTERS: [&str; 3] = ["log-0", "log-1", "log-2"];
 
 impl Links {
     async fn start() -> Self {
@@ -58,7 +59,7 @@ impl Links {
 
     async fn behind_proxies(&self, caller: &'static str, unknown: Option<&str>) -> Node {
         let mut cluster = Cluster::clone(&self.log.nodes.cluster);
-        for called in NODES.into_iter().chain(["log-0", "log-1", "log-2"]).filter(|name| *name != caller) {
+        for called in NODES.into_iter().chain(VOTERS).filter(|name| *name != caller) {
             let spec = cluster.nodes.iter_mut().find(|spec| spec.name == called).unwrap();
             let (proxy, cut) = (TcpListener::bind((&*spec.host, 0)).await.unwrap(), self.cut.subscribe());
             let address =
@@ -117,6 +118,14 @@ impl Links {
     }
 }
 
+/// Adds the cuts that leave the gateway no way to this builder. A voter would relay round the direct link alone.
+fn without_gateway(
+    builder: &'static str,
+    cuts: &[(&'static str, &'static str)],
+) -> Vec<(&'static str, &'static str)> {
+    VOTERS.into_iter().chain([builder]).map(|called| ("gateway-0", called)).chain(cuts.to_vec()).collect()
+}
+
 async fn carry(
     near: &mut TcpStream,
     far: &mut TcpStream,
@@ -171,14 +180,14 @@ async fn a_builder_that_only_small_packets_reach_gives_way_for_good() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_builder_that_has_lost_a_role_gives_way() {
     let cuts: [fn(&'static str, &'static str) -> Vec<_>; 6] = [
-        |builder, _| vec![("gateway-0", builder)],
+        |builder, _| without_gateway(builder, &[]),
         |builder, _| vec![(builder, "chain-0"), (builder, "chain-1")],
         |builder, _| vec![(builder, "chain-0")],
         |builder, standby| vec![(builder, "chain-0"), (builder, standby), (standby, builder)],
         |builder, standby| {
             vec![(builder, "chain-0"), (builder, "chain-1"), (builder, standby), (standby, builder)]
         },
-        |builder, standby| vec![("gateway-0", builder), (builder, standby), (standby, builder)],
+        |builder, standby| without_gateway(builder, &[(builder, standby), (standby, builder)]),
     ];
     for cut in cuts {
         let links = Links::start().await;
@@ -192,9 +201,8 @@ async fn a_builder_that_has_lost_a_role_gives_way() {
 async fn so_does_one_that_reached_only_the_log_when_it_took_over() {
     let links = Links::start().await;
     let [builder, standby] = links.roles().await;
-    links
-        .cut
-        .send_replace(NODES.into_iter().flat_map(|other| [(standby, other), (other, standby)]).collect());
+    let cuts = NODES.map(|other| [(standby, other), (other, standby)]);
+    links.cut.send_replace(without_gateway(standby, cuts.as_flattened()));
     let taken = loop {
         if let Ok(lease) = links.log.client(standby).take_epoch(links.lease().await.epoch).await {
             break lease.epoch;
@@ -207,7 +215,7 @@ async fn so_does_one_that_reached_only_the_log_when_it_took_over() {
 async fn and_one_whose_seals_show_the_log_that_it_is_alive() {
     let links = Links::new(None, 200).await;
     let [builder, standby] = links.roles().await;
-    links.cut.send_replace(vec![("gateway-0", builder), (builder, standby), (standby, builder)]);
+    links.cut.send_replace(without_gateway(builder, &[(builder, standby), (standby, builder)]));
     links.lease_when(|lease| lease.holder.as_deref() == Some(standby)).await;
 }
 
