@@ -135,6 +135,7 @@ impl Head {
             Event::Epoch(_)
             | Event::Heartbeat
             | Event::Origins(_)
+            | Event::Prioritised(_)
             | Event::Extract(_)
             | Event::Final { .. } => return,
         }

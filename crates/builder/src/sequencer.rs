@@ -337,6 +337,7 @@ impl Sequencer {
             | Event::Heartbeat
             | Event::Origins(_)
             | Event::Configured(_)
+            | Event::Prioritised(_)
             | Event::Extract(_)
             | Event::Verified { .. }
             | Event::Final { .. } => {}

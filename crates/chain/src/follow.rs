@@ -211,6 +211,7 @@ impl Feed<'_> {
             | Event::Frame(_)
             | Event::Origins(_)
             | Event::Configured(_)
+            | Event::Prioritised(_)
             | Event::Extract(_) => {}
         }
         Ok(())

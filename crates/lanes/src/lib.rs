@@ -19,6 +19,7 @@ mod flight;
 mod line;
 mod lines;
 mod pace;
+mod precedence;
 mod queue;
 mod recent;
 mod tuning;

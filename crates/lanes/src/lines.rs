@@ -8,11 +8,14 @@
 //!
 //! Those lines take turns too. One that cannot be emptied goes to the back once it has had the room. So they share
 //! by the time that their transactions really take, which nobody has to estimate.
+//!
+//! Priority calls have a line that goes before all these. Past [its share](Precedence) it takes turns like a storm.
 
 use crate::{
     Tuning,
     arrivals::Arrivals,
     line::{Line, Turn},
+    precedence::Precedence,
 };
 use flotilla_protocol::rpc::builder::{Backlog, Lane, LineId};
 use foldhash::HashMap;
@@ -41,6 +44,7 @@ pub struct Lines<Q> {
     /// The lanes that ask for a long call's gas and last used less, each with that gas and the tick after which it did.
     overstated: HashMap<Lane, (u64, u64)>,
     arrivals: Arrivals,
+    precedence: Precedence,
     ticks: u64,
     ticked: Option<Instant>,
     /// For how many turns running the lines that are behind have got nothing.
@@ -60,6 +64,7 @@ impl<Q: Default> Lines<Q> {
             overflow: HashMap::default(),
             overstated: HashMap::default(),
             arrivals: Arrivals::default(),
+            precedence: Precedence::default(),
             ticks: 0,
             ticked: None,
             turns_starved: 0,
@@ -71,6 +76,9 @@ impl<Q: Default> Lines<Q> {
 
     /// Counts a new transaction's gas limit against its lane.
     pub fn arrive(&mut self, lane: Lane, gas_limit: u64) {
+        if lane == Lane::PRIORITY {
+            return self.open(LineId::Priority);
+        }
         let shown = (gas_limit > LONG_GAS).then(|| self.overstated.get(&lane)).flatten();
         let gas = shown.map_or(gas_limit, |(used, _)| *used);
         let heavy = self.arrivals.add(lane, gas);
@@ -94,10 +102,15 @@ impl<Q: Default> Lines<Q> {
         }
     }
 
+    /// Notes what a turn has done for priority calls and for the rest, in any one unit.
+    pub fn worked(&mut self, priority: u64, others: u64) {
+        self.precedence.note(priority, others);
+    }
+
     /// Takes a lane that the engine throttles out of the common line for a while.
     pub fn separate(&mut self, lane: Lane) {
         let line = match self.line_of(lane) {
-            LineId::Common if self.others.len() < MOST_THROTTLED_LINES => LineId::Own(lane),
+            LineId::Common if self.own_lines() < MOST_THROTTLED_LINES => LineId::Own(lane),
             LineId::Common => LineId::Overflow,
             line => line,
         };
@@ -159,6 +172,9 @@ impl<Q: Default> Lines<Q> {
         let mut order: Vec<_> = others.into_iter().map(|(id, line)| (*id, line.quota)).collect();
         let place = if self.is_common_last { order.len() } else { 0 };
         order.insert(place, (LineId::Common, usize::MAX));
+        if self.precedence.holds() {
+            order.sort_by_key(|(line, _)| *line != LineId::Priority);
+        }
         order
     }
 
@@ -169,6 +185,8 @@ impl<Q: Default> Lines<Q> {
 
     /// Whatever the turn did not finish must be back in line.
     pub fn end_turn(&mut self, now: Instant) {
+        let are_others_behind = self.all().any(|(id, line)| id != LineId::Priority && line.left() > 0);
+        self.precedence.are_others_behind = are_others_behind;
         let tuning = &self.tuning;
         let mut behind: Vec<_> = self.others.values_mut().filter(|line| line.left() > 0).collect();
         let is_any_behind = !behind.is_empty();
@@ -200,7 +218,9 @@ impl<Q: Default> Lines<Q> {
         (self.ticked, self.ticks) = (Some(now), self.ticks + 1);
         let is_one_lane = |line: &LineId| matches!(line, LineId::Own(lane) if *lane != lane.family());
         self.arrivals.next_window(self.others.keys().any(is_one_lane));
-        self.others.retain(|_, line| std::mem::take(&mut line.is_needed) || line.waiting > 0);
+        self.others.retain(|id, line| {
+            std::mem::take(&mut line.is_needed) || line.waiting > 0 || *id == LineId::Priority
+        });
         // A lane that is seldom called must not get back into the common line between its calls.
         let kept = 4 * self.tuning.linger.div_duration_f64(self.tuning.memory) as u64;
         self.overstated.retain(|_, (_, seen)| self.ticks <= *seen + kept);
@@ -218,14 +238,14 @@ impl<Q: Default> Lines<Q> {
     }
 
     pub fn own_lines(&self) -> usize {
-        self.others.len()
+        self.others.keys().filter(|line| **line != LineId::Priority).count()
     }
 
     fn all(&self) -> impl Iterator<Item = (LineId, &Line<Q>)> {
         once((LineId::Common, &self.common)).chain(self.others.iter().map(|(id, line)| (*id, line)))
     }
 
-    /// The common line stands in for one that has closed.
+    /// The common line stands in for one that has closed. That of priority calls never does.
     fn line(&mut self, line: LineId) -> &mut Line<Q> {
         self.others.get_mut(&line).unwrap_or(&mut self.common)
     }
@@ -233,6 +253,7 @@ impl<Q: Default> Lines<Q> {
 
 pub(crate) fn choose_line(lane: Lane, is_overflow: bool, is_open: impl Fn(LineId) -> bool) -> LineId {
     match [lane, lane.family()].map(LineId::Own) {
+        _ if lane == Lane::PRIORITY => LineId::Priority,
         [own, _] if is_open(own) => own,
         _ if is_overflow => LineId::Overflow,
         [_, family] if is_open(family) => family,

@@ -1,7 +1,7 @@
 //! [`Lines`] of items that are finished as soon as they are taken.
 
 use crate::{LONG_GAS, Lines, Tuning};
-use flotilla_protocol::rpc::builder::{Backlog, Lane};
+use flotilla_protocol::rpc::builder::{Backlog, Lane, LineId};
 use std::{collections::VecDeque, time::Instant};
 
 pub struct FairQueue<T> {
@@ -62,7 +62,7 @@ impl<T> FairQueue<T> {
 
     /// One turn: hands items to `take` for as long as it says that it has room for another.
     pub fn serve(&mut self, now: Instant, mut take: impl FnMut(T) -> bool) {
-        let mut has_room = true;
+        let (mut has_room, mut served) = (true, [0; 2]);
         for (line, _) in self.lines.order() {
             let (queue, mut taken) = (self.lines.queue(line), 0);
             while has_room && let Some(item) = queue.pop_front() {
@@ -71,7 +71,9 @@ impl<T> FairQueue<T> {
             }
             self.lines.leave(line, taken);
             self.lines.turn(line).finished = taken;
+            served[usize::from(line != LineId::Priority)] += taken as u64;
         }
+        self.lines.worked(served[0], served[1]);
         self.lines.end_turn(now);
     }
 }

@@ -183,7 +183,8 @@ impl Windows {
         for (_, backlog) in stages {
             self.overflow.extend(&backlog.overflow);
             for (line, _) in &backlog.waits {
-                self.windows.entry(*line).or_insert_with(|| opened.clone()).is_retired = false;
+                let open = || if *line == LineId::Priority { Window::default() } else { opened.clone() };
+                self.windows.entry(*line).or_insert_with(open).is_retired = false;
             }
         }
         self.overflow.sort_unstable();

@@ -177,3 +177,30 @@ fn a_line_whose_sends_all_meet_their_deadline_keeps_almost_no_place() {
     }
     assert!(fill(&mut windows, 0) <= 2);
 }
+
+#[test]
+fn priority_calls_are_let_in_beside_an_overloaded_line_until_their_own_is_too() {
+    let (mut windows, mut report) = overloaded();
+    let backlog = |wait| {
+        let waits = vec![(LineId::Common, 1_000 * MS), (LineId::Priority, wait)];
+        Backlog { waits, overflow: Vec::new() }
+    };
+    report(&mut windows, &backlog(Duration::ZERO));
+    report(&mut windows, &Backlog::common(1_000 * MS));
+    assert_eq!([0, Lane::PRIORITY.0].map(|lane| fill(&mut windows, lane)), [0, 1_000]);
+    report(&mut windows, &backlog(1_000 * MS));
+    assert_eq!(fill(&mut windows, Lane::PRIORITY.0), 0);
+}
+
+#[test]
+fn priority_calls_pass_a_backlog_but_a_flood_of_them_leaves_it_half_the_room() {
+    let (mut queue, start) = (FairQueue::new(Tuning::default()), Instant::now());
+    (0..100_000).for_each(|lane| queue.push(Lane(lane), 0, false));
+    let mut turn = |number: u32, calls| {
+        (0..calls).for_each(|_| queue.push(Lane::PRIORITY, 0, true));
+        take(&mut queue, 100, start + number * 10 * MS)
+    };
+    (0..50).for_each(|number| assert_eq!(turn(number, 40), [&[true; 40][..], &[false; 60]].concat()));
+    let others = (50..150).flat_map(|number| turn(number, 200)).filter(|is_first| !is_first).count();
+    assert!((4_500..=5_500).contains(&others), "{others}");
+}

@@ -669,6 +669,20 @@ fn settings_are_only_the_operators_and_a_reorg_gives_each_slot_its_old_ones() {
     assert!(bench.ledger.replay(false).contains(&Notice::Other(Event::Configured(second))));
 }
 
+#[test]
+fn priority_calls_reach_every_follower_and_a_late_retry_does_not_undo_a_change() {
+    use flotilla_protocol::{Priorities, PriorityCall};
+    let mut bench = Bench::new();
+    let call =
+        PriorityCall { chain: Chain::new(1).unwrap(), address: [7; 20].into(), selector: [1; 4].into() };
+    let [first, second] = [1, 2].map(|version| Priorities { version, calls: vec![call; version as usize] });
+    let mut apply =
+        |next: &Priorities| bench.apply("operator", Command::Prioritise(next.clone(), None)).is_ok();
+    assert_eq!([&second, &first, &first, &second, &first].map(&mut apply), [false, true, true, true, false]);
+    let ledger = Ledger::decode(&bench.ledger.encode()).unwrap();
+    assert!(ledger.replay(false).contains(&Notice::Other(Event::Prioritised(second.into()))));
+}
+
 /// Raft sends a snapshot whole, so its size decides. That grows in proportion to the unfinal slots.
 #[test]
 #[should_panic(expected = "N48:")]

@@ -51,6 +51,8 @@ pub enum Event {
     Extract(Arc<Extract>),
     /// The operator's newest settings. A pause holds at once, and the rest from the next seal that is not a redo's.
     Configured(Settings),
+    /// The operator's newest priority calls. They hold at once.
+    Prioritised(Arc<crate::Priorities>),
 }
 
 /// Places in a redo, ascending.

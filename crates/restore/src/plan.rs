@@ -254,6 +254,7 @@ async fn new_log(
     ledger.set_final_branches(branches_of(&path));
     let pauses = path.pauses(cluster.params.slot_ms, times.into_iter().chain([ledger.latest_timestamp()]));
     ledger.keep_time_allowance_of(ledgers.iter().map(|last| &last.ledger), pauses.into_iter());
+    ledger.keep_priorities_of(ledgers.iter().map(|last| &last.ledger));
     ledger.keep_settings(newest_settings(survey, choice.tip).await?);
     Ok((ledger, pieces, redone))
 }

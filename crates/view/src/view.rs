@@ -121,6 +121,7 @@ impl View {
             | Event::Heartbeat
             | Event::Origins(_)
             | Event::Configured(_)
+            | Event::Prioritised(_)
             | Event::Extract(_)
             | Event::Frame(_)
             | Event::Verified { .. } => {}

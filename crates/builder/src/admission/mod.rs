@@ -7,7 +7,7 @@ use crate::{
     pending::{Pending, Sender},
     pool::{Fit, Pool, SENDER_LIMIT},
 };
-use flotilla_protocol::{Overload, Refusal};
+use flotilla_protocol::{Overload, Refusal, rpc::builder::Lane};
 use foldhash::HashMap;
 use std::time::{Duration, Instant};
 
@@ -34,13 +34,15 @@ impl Admission {
 
     /// `closed` means that the log takes no frames for now.
     pub fn check(&mut self, pending: &Pending, pool: &Pool, closed: bool) -> Result<(), Refusal> {
+        let memory_bytes =
+            self.memory_bytes + if pending.lane == Lane::PRIORITY { self.memory_bytes / 8 } else { 0 };
         let reason = match pool.fit(pending) {
             // The pool merges a copy. Refusing it here would call a waiting transaction refused.
             Fit::Occupied => None,
             // Refusing it would strand the ones that were taken, so it may use the spare memory.
             Fit::FillsGap => (pool.bytes() >= 2 * self.memory_bytes).then_some(Overload::PoolFull),
             Fit::Last { ahead } if ahead >= SENDER_LIMIT => Some(Overload::SenderLimit),
-            Fit::Last { .. } if pool.bytes() >= self.memory_bytes => Some(Overload::PoolFull),
+            Fit::Last { .. } if pool.bytes() >= memory_bytes => Some(Overload::PoolFull),
             Fit::Last { .. } if closed => Some(Overload::LogFull),
             Fit::Last { .. } => self.follows_shed_nonce(pending).then_some(Overload::EarlierNonceRefused),
         };

@@ -8,7 +8,10 @@ use crate::{
 use alloy_primitives::Address;
 use flotilla_engine::LeftOut;
 use flotilla_lanes::LONG_GAS;
-use flotilla_protocol::{Overload, Refusal, Transaction, rpc::builder::LineId};
+use flotilla_protocol::{
+    Overload, Refusal, Transaction,
+    rpc::builder::{Lane, LineId},
+};
 use flotilla_view::ChainKey;
 use foldhash::HashMap;
 use std::{
@@ -53,6 +56,8 @@ struct Turn {
     /// How many of `queue` are on offer.
     offered: usize,
     line: LineId,
+    /// It counts towards the offer's [`Share`].
+    is_fitted: bool,
 }
 
 #[derive(Default)]
@@ -126,9 +131,10 @@ impl Pool {
         (self.lines.is_turn_running, self.offers) = (false, self.offers + 1);
         let senders: usize = order.iter().map(|(line, _)| self.lines.queue(*line).len()).sum();
         let mut offer = Offer { turns: Vec::with_capacity(senders.min(most)), most, gas, ..Offer::default() };
-        offer.share = self.fits.share(&order);
-        for (line, quota) in order {
-            let is_fitted = line != LineId::Common;
+        let leading = usize::from(order[0].0 == LineId::Priority);
+        offer.share = self.fits.share(&order[leading..]);
+        for (place, (line, quota)) in order.into_iter().enumerate() {
+            let is_fitted = line != LineId::Common && place >= leading;
             let quota = if is_fitted { quota.min(self.fits.room(&offer.share)) } else { quota };
             let (first, start) = (offer.turns.len(), offer.len);
             let room = |offer: &Offer| quota - (offer.len - start);
@@ -138,7 +144,7 @@ impl Pool {
             {
                 if let Some(queue) = self.take_turn(ticket).and_then(|it| self.join_convoy(ticket.sender, it))
                 {
-                    offer.turns.push(Turn { sender: ticket.sender, queue, offered: 0, line });
+                    offer.turns.push(Turn { sender: ticket.sender, queue, offered: 0, line, is_fitted });
                     self.extend_turn(offer.turns.len() - 1, TURN.min(room(&offer)), &mut offer);
                 }
             }
@@ -158,10 +164,10 @@ impl Pool {
             let Turn { queue, offered, line, .. } = &offer.turns[number];
             let Some(pending) = queue.get(*offered).filter(|it| !it.has_expired()) else { return };
             let follows = pending.nonce - queue[0].nonce == *offered as u64;
-            // A storm gets no ride in another line behind its senders' other transactions.
+            // A storm gets no ride in another line behind its senders' other transactions, and nothing does behind a priority call.
             let is_stowaway = || {
                 let own = self.lines.line_of(pending.lane);
-                own != *line && self.lines.is_storm(own)
+                own != *line && (*line == LineId::Priority || self.lines.is_storm(own))
             };
             if *offered > 0 && (!follows || offer.is_full() || is_stowaway() || self.waits_for_redo(pending))
             {
@@ -219,7 +225,7 @@ impl Pool {
                 }
             }
             start += turn.offered;
-            if obstacle == Some(LeftOut::NoRoom) && turn.line != LineId::Common {
+            if obstacle == Some(LeftOut::NoRoom) && turn.is_fitted {
                 share.cut += kept;
             }
             if obstacle == Some(LeftOut::Running) {
@@ -277,16 +283,20 @@ impl Pool {
         self.lines.is_turn_running = self.offers > 0;
     }
 
-    /// Tells the lines what became of the gas limits that looked like long calls'. `ran` has each identity's gas.
+    /// Tells the lines the gas of priority calls, and of those that looked like long calls. `ran` has each identity's.
     pub fn note_gas(&mut self, included: &[Pending], ran: &[(usize, u64)]) {
-        let is_large = |pending: &&Pending| u64::from(pending.gas_limit) > LONG_GAS;
+        let is_notable = |it: &&Pending| u64::from(it.gas_limit) > LONG_GAS || it.lane == Lane::PRIORITY;
         let lanes: HashMap<_, _> =
-            included.iter().filter(is_large).map(|it| (identity(&it.transaction), it.lane)).collect();
+            included.iter().filter(is_notable).map(|it| (identity(&it.transaction), it.lane)).collect();
+        let mut priority = 0;
         for (identity, gas_used) in ran.iter().take_while(|_| !lanes.is_empty()) {
-            if let Some(lane) = lanes.get(identity) {
-                self.lines.used(*lane, *gas_used);
+            match lanes.get(identity) {
+                Some(&Lane::PRIORITY) => priority += gas_used,
+                Some(lane) => self.lines.used(*lane, *gas_used),
+                None => {}
             }
         }
+        self.lines.worked(priority, ran.iter().map(|(_, gas_used)| gas_used).sum::<u64>() - priority);
     }
 
     fn put_back(&mut self, turn: Turn, obstacle: Option<LeftOut>, now: Instant, settled: &mut Settled) {

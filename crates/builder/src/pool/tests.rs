@@ -381,3 +381,42 @@ fn early_nonces_have_a_bounded_room_and_the_greediest_sender_gives_way() {
     while !turn(&mut pool, now, |_| None).included.is_empty() {}
     assert_eq!((pool.len(), pool.bytes()), (0, 0));
 }
+
+#[test]
+fn priority_calls_lead_their_frame_and_carry_no_other_call_along() {
+    let now = Instant::now();
+    let mut pool = fill([(1, 0), (2, 0)], now);
+    pool.lines.separate(Lane(7));
+    for (user, nonce, lane) in
+        [(5, 0, Lane(7)), (3, 0, Lane::PRIORITY), (3, 1, Lane(0)), (4, 0, Lane::PRIORITY)]
+    {
+        let mut pending = pending(user, nonce, 0, now);
+        pending.lane = lane;
+        pool.insert(pending).unwrap();
+    }
+    expect(&turn(&mut pool, now, |_| None).included, &[(3, 0), (4, 0), (1, 0), (2, 0), (5, 0)]);
+    expect(&turn(&mut pool, now, |_| None).included, &[(3, 1)]);
+}
+
+#[test]
+fn priority_calls_that_use_most_of_the_gas_lead_only_while_nobody_else_is_kept_waiting() {
+    let (now, mut pool) = (Instant::now(), Pool::default());
+    let mut leader = |nonce, others_fit: bool| {
+        let mut call = pending(1, nonce, 0, now);
+        call.lane = Lane::PRIORITY;
+        [pending(2, nonce, 0, now), call].into_iter().for_each(|it| pool.insert(it).unwrap());
+        let signer = crate::testing::address(1);
+        let included =
+            turn(&mut pool, now, |it| (it.signer != signer && !others_fit).then_some(LeftOut::NoRoom))
+                .included;
+        let gas = |it: &Pending| if it.lane == Lane::PRIORITY { 900_000 } else { 21_000 };
+        let ran =
+            Vec::from_iter(included.iter().map(|it| (crate::assembler::identity(&it.transaction), gas(it))));
+        pool.note_gas(&included, &ran);
+        included[0].lane == Lane::PRIORITY
+    };
+    assert_eq!(
+        [(0, true), (1, false), (2, true), (3, true)].map(|(nonce, fit)| leader(nonce, fit)),
+        [true, true, false, true]
+    );
+}

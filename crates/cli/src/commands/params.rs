@@ -3,6 +3,7 @@
 use crate::{bridged, cluster_dir::ClusterDir, operator::Operator};
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_log::Change;
+use flotilla_protocol::PriorityCall;
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -21,7 +22,8 @@ enum Action {
     Set {
         #[command(flatten)]
         dir: ClusterDir,
-        /// `base_fee` in wei, `fee_recipient` as an address or `none`, or `slot_gas_limit`
+        /// `base_fee` in wei, `fee_recipient` as an address or `none`, `slot_gas_limit`, or `priority_calls` as
+        /// CHAIN:ADDRESS:SELECTOR,… or `none`
         #[arg(value_name = "KEY=VALUE", required = true)]
         changes: Vec<Change>,
     },
@@ -47,6 +49,11 @@ async fn change(dir: ClusterDir, changes: Vec<Change>) -> Result<()> {
     let log = Operator::open(&dir)?.log();
     let settings = log.change_settings(&changes).await.context("cannot change the settings")?;
     println!("{}", settings);
+    for change in &changes {
+        if let Change::PriorityCalls(calls) = change {
+            print_priority_calls(calls);
+        }
+    }
     match timeout(SEAL_WAIT, log.slot_with(settings)).await {
         Ok(Ok(slot)) => println!("this holds in slot {slot} and after"),
         _ if changes.iter().any(|change| matches!(change, Change::Paused(true))) => bail!(
@@ -58,4 +65,8 @@ async fn change(dir: ClusterDir, changes: Vec<Change>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+pub fn print_priority_calls(calls: &[PriorityCall]) {
+    calls.iter().for_each(|call| println!("priority    {call}"));
 }

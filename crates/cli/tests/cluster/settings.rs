@@ -105,11 +105,24 @@ fn a_bad_value_is_refused_and_changes_nothing() {
         (1, "base_fee=1000000000000001", "base_fee must be from 0 to"),
         (1, "base_fee=5 slot_gas_limit=21000", "slot_gas_limit must be from 16777216"),
         (1, "fee_recipient=0x000000000000000000000000000000000000f107", "reserved"),
+        (2, "priority_calls=1:0x7777777777777777777777777777777777777777", "CHAIN:ADDRESS:SELECTOR"),
+        (2, "priority_calls=1:0x7777777777777777777777777777777777777777:0x1234", "8 hex digits"),
+        (
+            1,
+            "base_fee=5 priority_calls=3:0x7777777777777777777777777777777777777777:0x12345678",
+            "no chain 3",
+        ),
+        (
+            1,
+            "base_fee=1000000000000001 priority_calls=1:0x7777777777777777777777777777777777777777:0x12345678",
+            "base_fee must",
+        ),
     ] {
         let printed = run(&cluster, code, &format!("params set {changes}"));
         assert!(printed.contains(cause), "{printed}");
     }
     assert_eq!((&cluster.status()["settings"], &before["base_fee"]), (&before, &json!(1_000_000)));
+    assert_eq!(cluster.status()["priority_calls"], json!([]));
 }
 
 #[test]
@@ -126,7 +139,8 @@ fn settings_survive_a_restore_from_a_voters_disk_and_from_the_archive_alone() {
         let open = cluster.status()["sealed_slot"].as_u64().unwrap() + 2;
         until("it is archived", || (cluster.status()["archived_slot"].as_u64()? >= open).then_some(()));
     };
-    run(&cluster, 0, "params set base_fee=1500");
+    let call = format!("2:{RECIPIENT}:0x12345678");
+    run(&cluster, 0, &format!("params set base_fee=1500 priority_calls={call}"));
     await_archive(&cluster);
     // So that only the voters know of the pause.
     cluster.nodes().iter().filter(|node| node.role == "builder").for_each(|node| node.kill());
@@ -138,6 +152,7 @@ fn settings_survive_a_restore_from_a_voters_disk_and_from_the_archive_alone() {
     });
     let others = ["data/log-0", "data/log-1", "data/log-2"].into_iter().filter(|it| leader != it[5..]);
     restore_without(&mut cluster, &Vec::from_iter(others));
+    assert_eq!(cluster.status()["priority_calls"], json!([call]));
     await_archive(&cluster);
     restore_without(&mut cluster, &["data"]);
     run(&cluster, 0, "resume");

@@ -227,7 +227,11 @@ impl Mirror {
                 metrics::counter!("flotilla_gateway_revoked_total").increment(revoked);
                 _ = self.reorgs.send(Upheaval::Reorg { reorg: reorg.clone(), revoked });
             }
-            Event::Heartbeat | Event::Frame(_) | Event::Origins(_) | Event::Extract(_) => {}
+            Event::Heartbeat
+            | Event::Frame(_)
+            | Event::Origins(_)
+            | Event::Extract(_)
+            | Event::Prioritised(_) => {}
         }
         let has_opened = was_closed && head.may_answer();
         drop((head, view));

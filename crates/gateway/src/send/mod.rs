@@ -250,6 +250,7 @@ impl Sender {
             self.pending().skipped_frames();
         }
         let lease = match event {
+            Event::Prioritised(priorities) => return self.pending().priorities = priorities.clone(),
             Event::Epoch(_) if !self.mirror.has_caught_up() => return,
             Event::CaughtUp { lease, .. } | Event::Epoch(lease) => lease.clone(),
             _ => return,

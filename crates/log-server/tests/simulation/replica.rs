@@ -43,6 +43,7 @@ impl Replica {
             | Event::Heartbeat
             | Event::Origins(_)
             | Event::Configured(_)
+            | Event::Prioritised(_)
             | Event::Extract(_) => {}
             Event::CaughtUp { lease, redo, .. } => {
                 assert!(lease.epoch >= self.lease.epoch, "a fence was undone");

@@ -77,6 +77,8 @@ pub enum Command {
     Cutover {
         salt: B256,
     },
+    /// Replaces the priority calls of the version before, and any settings with them.
+    Prioritise(flotilla_protocol::Priorities, Option<flotilla_protocol::Settings>),
 }
 
 impl Command {

@@ -33,8 +33,8 @@ pub use time::{MAX_TIME_GAP, TimeJump};
 
 use flotilla_net::Revocations;
 use flotilla_protocol::{
-    ChainSet, Event, FINALITY_DEPTH, FrameHash, FrameHeader, Lease, LogIndex, Params, Placement, RecordHash,
-    RecordHeader, Settings, Slot, Tip,
+    ChainSet, Event, FINALITY_DEPTH, FrameHash, FrameHeader, Lease, LogIndex, Params, Placement, Priorities,
+    RecordHash, RecordHeader, Settings, Slot, Tip,
     cluster::{NodeSpec, Role},
     codec,
 };
@@ -176,6 +176,8 @@ pub struct Ledger {
     /// Recorded from rules 5 on. A restore leaves none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     roster: Option<flotilla_net::Entries>,
+    #[serde(default, skip_serializing_if = "Priorities::are_unset")]
+    priorities: Arc<Priorities>,
 }
 
 impl Ledger {
@@ -203,6 +205,7 @@ impl Ledger {
             lineage: Default::default(),
             final_branches: FinalBranches::default(),
             settings: VecDeque::new(),
+            priorities: Arc::default(),
             members: Members::default(),
             roster: None,
         }
@@ -226,6 +229,7 @@ impl Ledger {
             Command::Begin(cleared) => self.begin_history(&cleared, out),
             Command::JumpTime(jump) => self.note_time_jump(jump),
             Command::Configure(settings) => self.configure(settings, out),
+            Command::Prioritise(priorities, settings) => self.prioritise(priorities, settings, out),
             Command::Cutover { salt } => self.cut_over(salt, out),
         };
         self.advance_verified(out);
@@ -343,6 +347,7 @@ impl Ledger {
             placement: self.placement_version(),
             revocations: self.revocations.version(),
             settings: self.settings(),
+            priorities: self.priorities.clone(),
         }
     }
 
@@ -386,6 +391,7 @@ impl Ledger {
         }
         notices.extend(frames(&self.open_frames));
         notices.extend(self.settings().map(|settings| Notice::Other(Event::Configured(settings))));
+        notices.extend((!self.priorities.are_unset()).then(|| self.priorities_notice()));
         notices.push(Notice::Other(Event::CaughtUp {
             lease: self.lease.clone(),
             redo: self.recovery.unfinished(),
@@ -416,4 +422,6 @@ pub struct Status {
     pub revocations: u64,
     /// The operator's newest.
     pub settings: Option<Settings>,
+    #[serde(default)]
+    pub priorities: Arc<Priorities>,
 }

@@ -1,7 +1,7 @@
-//! The operator's settings, and which of them a seal may name.
+//! The operator's settings and priority calls, and which settings a seal may name.
 
 use super::{Applied, Effects, Ledger, Notice, Outcome, Rejection};
-use flotilla_protocol::{Event, Rules, Settings};
+use flotilla_protocol::{Event, Priorities, Rules, Settings};
 
 /// A builder that is further behind than so many changes has its seal refused, and gives its epoch up.
 const KEPT: usize = 32;
@@ -28,6 +28,35 @@ impl Ledger {
         self.settings.drain(..self.settings.len().saturating_sub(KEPT));
         self.emit(Notice::Other(Event::Configured(settings)), out);
         Ok(Applied::Done)
+    }
+
+    pub(super) fn prioritise(
+        &mut self,
+        next: Priorities,
+        settings: Option<Settings>,
+        out: &mut Effects,
+    ) -> Outcome {
+        if *self.priorities == next && settings.is_none_or(|settings| self.settings.contains(&settings)) {
+            return Ok(Applied::Done);
+        }
+        if next.version != self.priorities.version + 1 {
+            return Err(Rejection::Invalid("the priority calls have been changed meanwhile".into()));
+        }
+        next.check(self.params.chains).map_err(|bad| Rejection::Invalid(bad.to_string()))?;
+        settings.map(|settings| self.configure(settings, out)).transpose()?;
+        self.priorities = next.into();
+        self.emit(self.priorities_notice(), out);
+        Ok(Applied::Done)
+    }
+
+    pub(super) fn priorities_notice(&self) -> Notice {
+        Notice::Other(Event::Prioritised(self.priorities.clone()))
+    }
+
+    /// For a restored ledger.
+    pub fn keep_priorities_of<'a>(&mut self, earlier: impl Iterator<Item = &'a Self>) {
+        let newest = earlier.map(|ledger| &ledger.priorities).max_by_key(|priorities| priorities.version);
+        self.priorities = newest.cloned().unwrap_or_default();
     }
 
     /// So a builder cannot choose a fee or its recipient.

@@ -93,13 +93,17 @@ pub struct Submission {
 pub struct Lane(pub u32);
 
 impl Lane {
+    /// That of all [priority calls](crate::Priorities).
+    pub const PRIORITY: Self = Self(u32::MAX);
+
     /// Stands for the lanes of one address on all chains.
     pub fn family(self) -> Self {
         Self(self.0 & 0xffff)
     }
 
     pub fn in_family(self, family: Self) -> Self {
-        Self(self.0 << 16 | family.family().0)
+        // Anyone can search for an address that hashes to the last lane.
+        Self(self.0 << 16 | family.family().0).min(Self(Self::PRIORITY.0 - 1))
     }
 }
 
@@ -111,6 +115,8 @@ pub enum LineId {
     Own(Lane),
     /// For long calls, and for throttled lanes once many have lines of their own.
     Overflow,
+    /// For [`Lane::PRIORITY`].
+    Priority,
 }
 
 /// How long each line at one stage would keep a newcomer waiting.
@@ -131,6 +137,7 @@ impl Backlog {
     pub fn wait(&self, line: LineId) -> Duration {
         let of = |line| self.waits.iter().find(|(id, _)| *id == line).map(|(_, wait)| *wait);
         let shared = match line {
+            LineId::Priority => return of(line).unwrap_or_default(),
             LineId::Own(lane) if self.overflow.contains(&lane) => LineId::Overflow,
             LineId::Own(lane) => LineId::Own(lane.family()),
             _ => LineId::Common,

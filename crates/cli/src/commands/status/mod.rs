@@ -114,6 +114,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
             "branch": status.branch,
             "rules": releases.rules,
             "settings": cluster.params.settings(status.settings),
+            "priority_calls": Vec::from_iter(status.priorities.calls.iter().map(ToString::to_string)),
             "sealed_slot": status.sealed,
             "verified_slot": status.verified,
             "final_slot": status.finalized,
@@ -154,6 +155,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     println!("history     {}", status.history);
     println!("branch      {}", status.branch);
     println!("{}", cluster.params.settings(status.settings));
+    super::params::print_priority_calls(&status.priorities.calls);
     releases::print(&releases);
     println!("nodes       {} of {} ready", states.len() - trouble.len(), states.len());
     trouble.iter().for_each(|line| println!("            {line}"));

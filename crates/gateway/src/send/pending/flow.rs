@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 
 /// The builder counts as silent once it has missed this many heartbeats.
 const SILENT_HEARTBEATS: u32 = 4;
+/// A full gateway takes one part in this many more, of priority calls.
+const PRIORITY_ROOM: usize = 16;
 
 pub struct Flow {
     pub tuning: Tuning,
@@ -50,7 +52,10 @@ impl Pending {
     /// Takes a place in the lane's window.
     pub(super) fn take_room(&mut self, lane: Lane, bytes: usize, now: Instant) -> Result<Place, Overload> {
         self.follow_stages(now);
-        if self.waiting.len() >= limits::PENDING_TRANSACTIONS || self.bytes + bytes > limits::PENDING_BYTES {
+        let most = |limit: usize| if lane == Lane::PRIORITY { limit + limit / PRIORITY_ROOM } else { limit };
+        if self.waiting.len() >= most(limits::PENDING_TRANSACTIONS)
+            || self.bytes + bytes > most(limits::PENDING_BYTES)
+        {
             Err(Overload::GatewayFull)
         } else if self.backed_up_since.is_some_and(|since| now - since > limits::OUTBOX_STALL) {
             Err(Overload::NoBuilder)

@@ -58,6 +58,7 @@ pub struct Pending {
     waiting: B256Map<Waiting>,
     bytes: usize,
     labeller: Labeller,
+    pub priorities: std::sync::Arc<flotilla_protocol::Priorities>,
     flow: Flow,
     /// Those whose signatures are yet to be checked.
     intake: FairQueue<Transaction>,
@@ -138,6 +139,7 @@ impl Pending {
             admitted: VecDeque::new(),
             known: Recent::new(KNOWN_TRANSACTIONS),
             unclaimed: Recent::new(UNCLAIMED_TRANSACTIONS),
+            priorities: Default::default(),
             epoch: 0,
             longest_wait: Duration::ZERO,
         }
@@ -159,7 +161,9 @@ impl Pending {
         waiter: Waiter,
         now: Instant,
     ) -> Result<(), Overload> {
-        let (lane, gas_limit) = (self.labeller.label(marks), transaction.envelope.gas_limit());
+        let lane =
+            if self.priorities.cover(&transaction) { Lane::PRIORITY } else { self.labeller.label(marks) };
+        let gas_limit = transaction.envelope.gas_limit();
         let place = self.take_room(lane, transaction.raw.len(), now)?;
         let (mut waiters, deadline) = (Waiters::default(), now + self.flow.tuning.recovering.deadline);
         waiters.push(waiter);

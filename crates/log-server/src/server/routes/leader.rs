@@ -45,7 +45,7 @@ fn may_propose(caller: &Caller, command: &Command) -> bool {
             caller.role == Some(Role::Verifier)
         }
         Command::Reorg { .. } | Command::Place(_) | Command::Configure(_) => caller.is_operator(),
-        Command::Revoke(_) => caller.is_operator(),
+        Command::Revoke(_) | Command::Prioritise(..) => caller.is_operator(),
         Command::Archived(_) => caller.role == Some(Role::Log),
         Command::Join(_)
         | Command::Members(_)
