@@ -1,6 +1,6 @@
 //! The transactions whose predicted keys are on their way. No I/O.
 //!
-//! One waits only for its own keys, and for its signer's earlier transactions.
+//! One waits only for its own keys, and for the earlier transactions of its [strand](Pending::strand).
 
 use crate::{pending::Pending, stage::Stage};
 use flotilla_view::ChainKey;
@@ -24,7 +24,7 @@ const SAMPLE_EVERY: usize = 61;
 pub type Keys = Arc<[ChainKey]>;
 /// A held transaction's place in the order of arrival.
 type Number = usize;
-/// A seeded hash of a signer or a key, which keeps the tables small. Two that shared one would only share their waits.
+/// A seeded hash of a strand or a key, which keeps the tables small. Two that shared one would only share their waits.
 type Print = u64;
 
 #[derive(Default)]
@@ -32,7 +32,7 @@ pub struct Gate {
     /// From the one numbered `first`, which is still held.
     held: VecDeque<Option<Held>>,
     first: Number,
-    newest_by_signer: HashMap<Print, Number>,
+    newest_by_strand: HashMap<Print, Number>,
     reading: HashMap<Print, Reading>,
     printer: RandomState,
     /// For the caller to take: transactions that may go on, keys to read, and keys that those transactions went without.
@@ -45,10 +45,10 @@ struct Held {
     pending: Pending,
     since: Instant,
     keys: Keys,
-    signer: Print,
-    /// Its keys that have not come, and its signer's previous transaction.
+    strand: Print,
+    /// Its keys that have not come, and its strand's previous transaction.
     obstacles: usize,
-    signers_next: Option<Number>,
+    strands_next: Option<Number>,
 }
 
 struct Reading {
@@ -58,8 +58,8 @@ struct Reading {
 
 impl Gate {
     pub fn admit(&mut self, pending: Pending, keys: &Keys, now: Instant) {
-        let (number, signer) = (self.first + self.held.len(), self.printer.hash_one(pending.sender().1));
-        let previous = self.newest_by_signer.get(&signer).copied();
+        let (number, strand) = (self.first + self.held.len(), self.printer.hash_one(pending.strand()));
+        let previous = self.newest_by_strand.get(&strand).copied();
         let mut obstacles = usize::from(previous.is_some());
         for &key in own(keys, &pending) {
             let has_room = self.reading.len() < MAX_KEYS;
@@ -78,16 +78,16 @@ impl Gate {
             return self.ready.push(pending);
         }
         if let Some(previous) = previous {
-            self.get(previous).expect("a signer is forgotten with its last").signers_next = Some(number);
+            self.get(previous).expect("a strand is forgotten with its last").strands_next = Some(number);
         }
-        self.newest_by_signer.insert(signer, number);
+        self.newest_by_strand.insert(strand, number);
         self.held.push_back(Some(Held {
             pending,
             since: now,
             keys: keys.clone(),
-            signer,
+            strand,
             obstacles,
-            signers_next: None,
+            strands_next: None,
         }));
     }
 
@@ -149,9 +149,9 @@ impl Gate {
             if number.is_multiple_of(SAMPLE_EVERY) {
                 Stage::Prefetch.record(now - held.since);
             }
-            match held.signers_next {
+            match held.strands_next {
                 Some(next) => number = next,
-                None => _ = self.newest_by_signer.remove(&held.signer),
+                None => _ = self.newest_by_strand.remove(&held.strand),
             }
             self.ready.push(held.pending);
         }
@@ -194,7 +194,7 @@ mod tests {
 
     #[track_caller]
     fn expect(gate: &mut Gate, ready: &[(u8, u64)]) {
-        let names = Vec::from_iter(gate.ready.drain(..).map(|it| (it.sender().1, it.nonce)));
+        let names = Vec::from_iter(gate.ready.drain(..).map(|it| (it.sender().signer, it.nonce)));
         assert_eq!(names, Vec::from_iter(ready.iter().map(|(user, nonce)| (address(*user), *nonce))));
     }
 
@@ -208,7 +208,17 @@ mod tests {
             assert!(!gate.answered(&key(number), now));
             expect(gate, ready);
         }
-        assert!(gate.held.is_empty() && gate.newest_by_signer.is_empty() && gate.reading.is_empty());
+        assert!(gate.held.is_empty() && gate.newest_by_strand.is_empty() && gate.reading.is_empty());
+    }
+
+    #[test]
+    fn a_cold_key_holds_up_no_other_nonce_key() {
+        let (now, gate) = (Instant::now(), &mut Gate::default());
+        let arrivals: [(_, _, &[u8]); _] = [(1, 0, &[1]), (1, 1, &[]), (2, 7, &[]), (0, 8, &[])];
+        for (nonce_key, nonce, keys) in arrivals {
+            admit(gate, crate::testing::keyed(1, nonce_key, nonce, now), keys);
+        }
+        expect(gate, &[(1, 7), (1, 8)]);
     }
 
     #[test]

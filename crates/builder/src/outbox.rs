@@ -173,7 +173,7 @@ mod tests {
         }
         let release = |outbox: &mut Outbox| {
             outbox.review_held(now + REVIEW_INTERVAL);
-            Vec::from_iter(outbox.release(|_| false).iter().map(|(refused, _)| refused.sender().1))
+            Vec::from_iter(outbox.release(|_| false).iter().map(|(refused, _)| refused.sender().signer))
         };
         assert_eq!(release(&mut outbox), [address(2)]);
         outbox.confirm(*frame.get_or_init(B256::default), now).unwrap();

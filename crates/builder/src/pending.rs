@@ -2,22 +2,20 @@
 
 use crate::intake::Claim;
 use alloy_consensus::Transaction as _;
-use alloy_primitives::{Address, U256};
+use alloy_primitives::U256;
 use flotilla_protocol::{
-    Chain, EXPIRY_ADDRESS, Key, SYSTEM_ADDRESS, StateReader, Transaction, rpc::builder::Lane,
+    EXPIRY_ADDRESS, Key, NONCE_KEY_ADDRESS, SYSTEM_ADDRESS, StateReader, Transaction, rpc::builder::Lane,
 };
 use flotilla_view::ChainKey;
 use smallvec::SmallVec;
 use std::{
+    hash::Hash,
     ops::Range,
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
-pub use flotilla_protocol::Session;
-
-/// Whose nonces a transaction uses.
-pub type Sender = (Chain, Address);
+pub use flotilla_protocol::{Sender, Session};
 
 /// Roughly what a waiting transaction takes, apart from its signed bytes and their decoded copy.
 pub const OVERHEAD_BYTES: usize = 800;
@@ -62,7 +60,7 @@ pub struct Pending {
 impl Pending {
     pub fn new(transaction: Arc<Transaction>, session: Session, arrived: Instant) -> Self {
         Self {
-            sender: (transaction.home, transaction.signer),
+            sender: transaction.sender(),
             nonce: transaction.nonce(),
             gas_limit: transaction.envelope.gas_limit() as u32,
             size: transaction.raw.len() as u32,
@@ -87,6 +85,12 @@ impl Pending {
         self.sender
     }
 
+    /// Transactions that have the same keep their order of arrival until they are offered: a signer's on all chains, unless
+    /// their nonce keys differ.
+    pub fn strand(&self) -> impl Hash + use<> {
+        (self.sender.signer, self.sender.is_keyed().then_some(self.sender.key))
+    }
+
     /// False if the lobby has refused it. Otherwise the caller owes it an outcome.
     pub fn take_claim(&mut self) -> bool {
         self.claim.take().is_none_or(Claim::take)
@@ -103,7 +107,7 @@ impl Pending {
 
     /// False if its sender's account is in memory, and holds less than it may spend.
     pub fn may_be_funded(&self, state: &impl StateReader) -> bool {
-        let (envelope, (home, signer)) = (&self.transaction.envelope, self.sender);
+        let (envelope, (home, signer)) = (&self.transaction.envelope, self.sender.account());
         let fees = U256::from(envelope.max_fee_per_gas()) * U256::from(envelope.gas_limit());
         let sender = state.get(home, &Key::Account(signer));
         sender.is_none_or(|sender| sender.as_account().balance >= fees.saturating_add(envelope.value()))
@@ -151,15 +155,17 @@ pub fn time_until(unix_ms: u64) -> Duration {
     Duration::from_millis(unix_ms).saturating_sub(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
 }
 
-/// The keys that a transaction is known to need before it runs: the sender, the target and the access list.
+/// The keys that a transaction is known to need before it runs: the sender and its nonce, the target and the access list.
 pub fn declared_keys(transaction: &Transaction) -> impl Iterator<Item = ChainKey> + '_ {
     let listed = transaction.envelope.access_list().into_iter().flat_map(|list| list.iter());
-    // The system contract's entries name chains, and an expiry's a time, not storage.
-    let listed =
-        listed.filter(|item| ![SYSTEM_ADDRESS, EXPIRY_ADDRESS].contains(&item.address)).flat_map(|item| {
+    // The system contract's entries name chains, an expiry's a time and a nonce key's a sequence, not storage.
+    let listed = listed
+        .filter(|item| ![SYSTEM_ADDRESS, EXPIRY_ADDRESS, NONCE_KEY_ADDRESS].contains(&item.address))
+        .flat_map(|item| {
             let storage = item.storage_keys.iter().map(|slot| Key::Storage(item.address, (*slot).into()));
             storage.chain([Key::Account(item.address)])
         });
     let accounts = [transaction.signer].into_iter().chain(transaction.envelope.to()).map(Key::Account);
-    accounts.chain(listed).take(MAX_HINTS).map(|key| (transaction.home, key))
+    let nonce = Some(transaction.sender()).filter(Sender::is_keyed).map(|sender| sender.nonce_leaf());
+    accounts.chain(nonce).chain(listed).take(MAX_HINTS).map(|key| (transaction.home, key))
 }

@@ -52,6 +52,13 @@ pub fn sign_expiring(user: u8, nonce: u64, at_ms: u64) -> Arc<Transaction> {
     seal(user, TxEip1559 { access_list: vec![expiry].into(), ..usual })
 }
 
+/// A payment under a nonce key.
+pub fn keyed(user: u8, key: u64, nonce: u64, now: Instant) -> Pending {
+    let usual = sign(user, nonce, Address::ZERO, 0).envelope.as_eip1559().unwrap().tx().clone();
+    let access_list = vec![flotilla_protocol::naming_nonce_key(U256::from(key).into())].into();
+    Pending::new(seal(user, TxEip1559 { access_list, ..usual }), 0, now)
+}
+
 /// A bridge's exit of so much coin.
 pub fn sign_exit(user: u8, nonce: u64, amount: U256) -> Arc<Transaction> {
     let call = exit::withdrawCall { token: exit::COIN, amount, to: address(user) };

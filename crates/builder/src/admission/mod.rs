@@ -5,7 +5,7 @@
 
 use crate::{
     pending::{Pending, Sender},
-    pool::{Fit, Pool, SENDER_LIMIT},
+    pool::{ACCOUNT_LIMIT, Fit, Pool},
 };
 use flotilla_protocol::{Overload, Refusal, rpc::builder::Lane};
 use foldhash::HashMap;
@@ -39,12 +39,15 @@ impl Admission {
         let reason = match pool.fit(pending) {
             // The pool merges a copy. Refusing it here would call a waiting transaction refused.
             Fit::Occupied => None,
-            // Refusing it would strand the ones that were taken, so it may use the spare memory.
+            // Refusing it would strand the ones that were taken, so it may use the spare room.
+            Fit::FillsGap if pool.has_waiting(pending.sender(), 2 * ACCOUNT_LIMIT) => {
+                Some(Overload::SenderLimit)
+            }
             Fit::FillsGap => (pool.bytes() >= 2 * self.memory_bytes).then_some(Overload::PoolFull),
-            Fit::Last { ahead } if ahead >= SENDER_LIMIT => Some(Overload::SenderLimit),
-            Fit::Last { .. } if pool.bytes() >= memory_bytes => Some(Overload::PoolFull),
-            Fit::Last { .. } if closed => Some(Overload::LogFull),
-            Fit::Last { .. } => self.follows_shed_nonce(pending).then_some(Overload::EarlierNonceRefused),
+            Fit::Last if pool.has_waiting(pending.sender(), ACCOUNT_LIMIT) => Some(Overload::SenderLimit),
+            Fit::Last if pool.bytes() >= memory_bytes => Some(Overload::PoolFull),
+            Fit::Last if closed => Some(Overload::LogFull),
+            Fit::Last => self.follows_shed_nonce(pending).then_some(Overload::EarlierNonceRefused),
         };
         if let Some(reason) = reason {
             self.note_shed(pending);

@@ -1,5 +1,5 @@
 use super::*;
-use crate::testing::pending;
+use crate::testing::{keyed, pending};
 
 #[test]
 fn a_shed_nonce_does_not_strand_its_sender() {
@@ -27,4 +27,29 @@ fn a_closed_log_stops_the_gateways_at_once_and_the_pool_after_a_while() {
     };
     assert_eq!([at(0, true), at(3, true)], [(true, false), (true, true)]);
     assert_eq!([at(4, false), at(5, true)], [(false, false), (true, false)]);
+}
+
+#[test]
+fn a_shed_nonce_refuses_nothing_under_another_key() {
+    let now = Instant::now();
+    let (pool, mut admission) = (Pool::default(), Admission::new(1 << 30, now));
+    admission.note_shed(&keyed(1, 1, 0, now));
+    let is_taken = |key| admission.check(&keyed(1, key, 1, now), &pool, false).is_ok();
+    assert_eq!([0, 1, 2].map(is_taken), [true, false, true]);
+}
+
+#[test]
+fn an_accounts_keys_share_its_limit() {
+    let now = Instant::now();
+    let (mut pool, mut admission) = (Pool::default(), Admission::new(1 << 30, now));
+    let firsts = [0, 1, 2, 3].map(|key| keyed(1, key, 0, now).transaction);
+    for number in 0..ACCOUNT_LIMIT {
+        let mut pending = Pending::new(firsts[number % 4].clone(), 0, now);
+        pending.nonce = 1 + number as u64 / 4;
+        admission.check(&pending, &pool, false).unwrap();
+        pool.insert(pending).unwrap();
+    }
+    let full = Err(Overload::SenderLimit.retry_in(RETRY_AFTER));
+    let sends = [keyed(1, 9, 0, now), keyed(1, 0, 1 << 20, now), keyed(1, 2, 0, now), keyed(3, 9, 0, now)];
+    assert_eq!(sends.map(|it| admission.check(&it, &pool, false)), [full.clone(), full, Ok(()), Ok(())]);
 }

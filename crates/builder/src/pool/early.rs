@@ -1,8 +1,11 @@
 //! The room for nonces that came early. Sending them costs nothing, so they get only a part of the pool.
 
-use super::{Pool, Ticket, Wait};
+use super::{Account, Pool, Ticket, Wait};
 use crate::pending::{OVERHEAD_BYTES, Pending, Sender};
-use std::{collections::BTreeSet, time::Instant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Instant,
+};
 
 /// About 65,000 usual transactions. That is at most a quarter of this pool, and of what a gateway can hold.
 pub const EARLY_BYTES: usize = 64 << 20;
@@ -10,7 +13,9 @@ pub const EARLY_BYTES: usize = 64 << 20;
 /// The senders that wait for a nonce.
 #[derive(Default)]
 pub(super) struct Early {
-    by_bytes: BTreeSet<(usize, Sender)>,
+    /// Each account's bytes, and its senders by theirs.
+    accounts: BTreeMap<Account, (usize, BTreeSet<(usize, Sender)>)>,
+    by_bytes: BTreeSet<(usize, Account)>,
     /// Those whose balance has not been looked at.
     unchecked: BTreeSet<Sender>,
     bytes: usize,
@@ -18,15 +23,32 @@ pub(super) struct Early {
 
 impl Early {
     pub fn add(&mut self, sender: Sender, bytes: usize) {
-        self.by_bytes.insert((bytes, sender));
+        let (total, senders) = self.accounts.entry(sender.account()).or_default();
+        self.by_bytes.remove(&(*total, sender.account()));
+        *total += bytes;
+        self.by_bytes.insert((*total, sender.account()));
+        senders.insert((bytes, sender));
         self.unchecked.insert(sender);
         self.bytes += bytes;
     }
 
     pub fn remove(&mut self, sender: Sender, bytes: usize) {
-        self.by_bytes.remove(&(bytes, sender));
+        let (total, senders) = self.accounts.get_mut(&sender.account()).expect("it was added");
+        self.by_bytes.remove(&(*total, sender.account()));
+        *total -= bytes;
+        senders.remove(&(bytes, sender));
+        if senders.is_empty() {
+            self.accounts.remove(&sender.account());
+        } else {
+            self.by_bytes.insert((*total, sender.account()));
+        }
         self.unchecked.remove(&sender);
         self.bytes -= bytes;
+    }
+
+    /// The sender that takes the most room, of the account that does.
+    fn greediest(&self) -> Option<(usize, Sender)> {
+        self.accounts[&self.by_bytes.last()?.1].1.last().copied()
     }
 
     /// Changes a sender's `bytes`.
@@ -59,8 +81,8 @@ impl Pool {
         }
     }
 
-    /// Removes the early nonces that do not fit. Keys cost nothing, so senders that cannot pay for their first go
-    /// before any other. After that it is each time the highest, of the sender that takes the most room.
+    /// Removes the early nonces that do not fit. Private keys cost nothing, so senders that cannot pay for their first go
+    /// before any other. After that it is each time the highest, of the account that takes the most room.
     pub fn evict_early_excess(&mut self, can_pay: impl Fn(&Pending) -> bool) -> Vec<Pending> {
         let mut evicted = Vec::new();
         while self.early.bytes > EARLY_BYTES
@@ -72,7 +94,7 @@ impl Pool {
             }
         }
         while self.early.bytes > EARLY_BYTES
-            && let Some(&(held, sender)) = self.early.by_bytes.last()
+            && let Some((held, sender)) = self.early.greediest()
         {
             let queue = self.queues.get_mut(&sender).expect("an early sender has a queue");
             if let Wait::Nonce(bytes) = &mut queue.wait

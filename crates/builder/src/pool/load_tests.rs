@@ -165,7 +165,7 @@ impl Rig {
             self.now += FRAME;
             for (pending, was_served) in self.answers.pop_front().unwrap() {
                 let (gateway, place) =
-                    (pending.sessions[0] as usize, self.places.remove(&pending.sender().1));
+                    (pending.sessions[0] as usize, self.places.remove(&pending.sender().signer));
                 self.gateways[gateway].release(place.unwrap(), was_served.then_some(self.now));
                 self.served_by_gateway[gateway] += usize::from(was_served);
             }

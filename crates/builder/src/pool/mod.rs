@@ -1,6 +1,6 @@
 //! Transactions that wait to be executed. No I/O.
 //!
-//! Each sender has a queue in nonce order, and stands in the [line](flotilla_lanes) of its first transaction.
+//! Each [`Sender`], which is one sequence of nonces, has a queue in nonce order, and stands in the [line](flotilla_lanes) of its first transaction.
 //! A line gives its transactions in order of arrival. A sender that has to wait for keys or an earlier nonce steps out.
 //! Every change of state gives the sender a new [`Ticket`], so stale places in line are simply skipped.
 
@@ -21,19 +21,26 @@ pub use late::Delay;
 pub use offer::{FRAME_TRANSACTIONS, MAX_FETCH_ROUNDS, Offer};
 
 use crate::pending::{Pending, Sender};
+use alloy_primitives::Address;
 use flotilla_lanes::{Lines, Tuning};
-use flotilla_protocol::rpc::builder::{Lane, LineId};
+use flotilla_protocol::{
+    Chain,
+    rpc::builder::{Lane, LineId},
+};
 use foldhash::HashMap;
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap, VecDeque},
+    collections::{BTreeMap, BinaryHeap, VecDeque, hash_map::Entry},
     time::{Duration, Instant},
 };
 
-/// The most transactions that one sender may have waiting.
-pub const SENDER_LIMIT: usize = 16_384;
+/// The most transactions that one account may have waiting, under all its nonce keys together.
+pub const ACCOUNT_LIMIT: usize = 16_384;
 /// How long a nonce that came early waits for the ones before it. A gateway may then offer it again.
 pub const EARLY_NONCE_WAIT: Duration = Duration::from_secs(5);
+
+/// Its senders share a balance, and so its room here.
+type Account = (Chain, Address);
 
 /// A sender's place in one line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +83,8 @@ pub struct Senders {
 
 pub struct Pool {
     queues: HashMap<Sender, Queue>,
+    /// How many transactions each has under nonce keys.
+    keyed: HashMap<Account, usize>,
     /// They count the transactions that wait only for their turn.
     pub lines: Lines<Senders>,
     /// When to stop waiting for a missing nonce.
@@ -107,6 +116,7 @@ impl Pool {
     pub fn new(tuning: Tuning) -> Self {
         Self {
             queues: HashMap::default(),
+            keyed: HashMap::default(),
             lines: Lines::new(tuning),
             nonce_waits: BinaryHeap::new(),
             redo: Default::default(),
@@ -132,9 +142,7 @@ pub enum Fit {
     Occupied,
     /// Some of them need it to go first.
     FillsGap,
-    Last {
-        ahead: usize,
-    },
+    Last,
 }
 
 impl Pool {
@@ -156,12 +164,18 @@ impl Pool {
     }
 
     pub fn fit(&self, pending: &Pending) -> Fit {
-        let Some(queue) = self.queues.get(&pending.sender()) else { return Fit::Last { ahead: 0 } };
+        let Some(queue) = self.queues.get(&pending.sender()) else { return Fit::Last };
         match queue.search(pending.nonce) {
             Ok(_) => Fit::Occupied,
-            Err(ahead) if ahead == queue.transactions.len() => Fit::Last { ahead },
+            Err(ahead) if ahead == queue.transactions.len() => Fit::Last,
             Err(_) => Fit::FillsGap,
         }
+    }
+
+    /// Whether this sender's account has so many transactions waiting.
+    pub fn has_waiting(&self, Sender { home, signer, .. }: Sender, count: usize) -> bool {
+        let own = || self.queues.get(&Sender::own(home, signer)).map_or(0, |queue| queue.transactions.len());
+        self.len >= count && own() + self.keyed.get(&(home, signer)).unwrap_or(&0) >= count
     }
 
     /// Gives it a place in the order of arrival, unless it has one.
@@ -209,6 +223,9 @@ impl Pool {
                     }
                 }
             },
+        }
+        if sender.is_keyed() {
+            *self.keyed.entry(sender.account()).or_default() += 1;
         }
         self.len += 1;
         self.bytes += bytes;
@@ -311,7 +328,7 @@ impl Pool {
     }
 
     fn unseat(&mut self, ticket: Ticket) -> Option<VecDeque<Pending>> {
-        let std::collections::hash_map::Entry::Occupied(entry) = self.queues.entry(ticket.sender) else {
+        let Entry::Occupied(entry) = self.queues.entry(ticket.sender) else {
             return None;
         };
         let queue = (entry.get().ticket == ticket.number).then(|| entry.remove())?;
@@ -325,6 +342,14 @@ impl Pool {
 
     fn forget(&mut self, pending: &Pending) {
         self.expiries.remove(pending);
+        if pending.sender().is_keyed()
+            && let Entry::Occupied(mut count) = self.keyed.entry(pending.sender().account())
+        {
+            *count.get_mut() -= 1;
+            if *count.get() == 0 {
+                count.remove();
+            }
+        }
         self.len -= 1;
         self.bytes -= pending.bytes();
     }

@@ -5,7 +5,6 @@ use crate::{
     assembler::identity,
     pending::{Pending, Sender},
 };
-use alloy_primitives::Address;
 use flotilla_engine::LeftOut;
 use flotilla_lanes::LONG_GAS;
 use flotilla_protocol::{
@@ -17,6 +16,7 @@ use foldhash::HashMap;
 use std::{
     cmp::Reverse,
     collections::VecDeque,
+    hash::Hash,
     hint::black_box,
     sync::Arc,
     time::{Duration, Instant},
@@ -77,8 +77,8 @@ impl Offer {
         self.len
     }
 
-    pub fn signers(&self) -> impl Iterator<Item = Address> {
-        self.turns.iter().map(|turn| turn.sender.1)
+    pub fn strands(&self) -> impl Iterator<Item = impl Hash> {
+        self.turns.iter().map(|turn| turn.queue[0].strand())
     }
 
     fn is_full(&self) -> bool {

@@ -25,7 +25,7 @@ pub(super) struct RedoWaits {
 impl RedoWaits {
     /// The cursor that it is known to wait for without running it.
     fn until(&self, pending: &Pending) -> u64 {
-        self.owed.as_ref().map_or(0, |owed| owed.signer_until(pending.sender().1))
+        self.owed.as_ref().map_or(0, |owed| owed.signer_until(pending.sender().signer))
     }
 }
 

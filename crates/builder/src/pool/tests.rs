@@ -1,5 +1,9 @@
 use super::*;
-use crate::{admission::Admission, redo::OwedKeys, testing::pending};
+use crate::{
+    admission::Admission,
+    redo::OwedKeys,
+    testing::{keyed, pending},
+};
 use alloy_primitives::Address;
 use flotilla_engine::LeftOut;
 use flotilla_protocol::{Account, Chain, Key, Overload, Refusal, Transaction, Value, rpc::builder::Lane};
@@ -184,8 +188,9 @@ fn whatever_the_verdicts_and_the_clock_nothing_is_offered_after_its_deadline_and
     for seed in 0..200 {
         let (mut random, mut pool, mut now) = (StdRng::seed_from_u64(seed), Pool::default(), Instant::now());
         let (mut waiting, mut waiters, mut sent, mut cursor) = (HashMap::default(), Vec::new(), 0, 0);
-        let owed =
-            (0..200).step_by(5).map(|user| ((template.home, signer(user)), random.random_range(1..300)));
+        let owed = (0..200)
+            .step_by(5)
+            .map(|user| (Sender::own(template.home, signer(user)), random.random_range(1..300)));
         pool.owe(first_nonces(owed), 0);
         let mut long = Vec::new();
         let odds = verdicts.each_ref().map(|_| random.random_range(1..10u32).pow(3));
@@ -211,7 +216,7 @@ fn whatever_the_verdicts_and_the_clock_nothing_is_offered_after_its_deadline_and
             let is_in_time =
                 |signer: &Address, since: Instant| since + grace * long.contains(signer).into() > cutoff;
             for pending in late(&mut pool, cutoff, now) {
-                let since = waiting.remove(&pending.sender().1).unwrap();
+                let since = waiting.remove(&pending.sender().signer).unwrap();
                 assert!(since + 600 * MS <= now, "seed {seed}: refused early");
                 refused += 1;
             }
@@ -234,7 +239,7 @@ fn whatever_the_verdicts_and_the_clock_nothing_is_offered_after_its_deadline_and
             let settled = pool.settle(offer, left_out, now);
             waiters.extend(settled.missing);
             for pending in settled.included.into_iter().chain(settled.shed.into_iter().flat_map(|it| it.1)) {
-                waiting.remove(&pending.sender().1).unwrap();
+                waiting.remove(&pending.sender().signer).unwrap();
             }
             assert_eq!(pool.len(), waiting.len());
         }
@@ -346,7 +351,7 @@ fn early_nonces_that_cannot_pay_displace_none_that_can() {
     let mut pool = fill((1..=4096).map(|nonce| (1, nonce)), now);
     let funded = pending(1, 1, 0, now).sender();
     let rich = Account { balance: alloy_primitives::U256::from(u64::MAX), ..Account::default() };
-    state.set(funded.0, Key::Account(funded.1), Value::account(rich));
+    state.set(funded.home, Key::Account(funded.signer), Value::account(rich));
     // Each takes less room than the funded sender.
     for user in 2..100 {
         let mut large = pending(user, 1, 0, now);
@@ -419,4 +424,40 @@ fn priority_calls_that_use_most_of_the_gas_lead_only_while_nobody_else_is_kept_w
         [(0, true), (1, false), (2, true), (3, true)].map(|(nonce, fit)| leader(nonce, fit)),
         [true, true, false, true]
     );
+}
+
+#[test]
+fn a_gap_a_refusal_an_expiry_or_a_cold_key_under_one_nonce_key_delays_no_other() {
+    let (now, mut pool) = (Instant::now(), Pool::default());
+    for (key, nonce) in (1..=5).flat_map(|key| [(key, 0), (key, 1)]) {
+        let mut pending = keyed(1, key, nonce, now);
+        pending.expires_at_ms = if (key, nonce) == (1, 0) { 1 } else { pending.expires_at_ms };
+        pool.insert(pending).unwrap();
+    }
+    assert_eq!(pool.evict_expired(0, now).len(), 1);
+    let settled = turn(&mut pool, now, |it| match it.sender().key[31] {
+        1 | 2 => gap(it),
+        3 => Some(LeftOut::Refused(Overload::ColdReads.retry_in(MS))),
+        4 => Some(missing()),
+        _ => None,
+    });
+    assert_eq!(hashes(&settled.included), hashes(&[0, 1].map(|nonce| keyed(1, 5, nonce, now))));
+    assert_eq!((pool.runnable(), pool.evict_all().len()), (0, 5));
+    assert!(pool.keyed.is_empty());
+}
+
+#[test]
+fn an_account_gains_no_room_for_early_nonces_by_spreading_them_over_keys() {
+    let now = Instant::now();
+    let mut pool = fill((1..=1_000).map(|nonce| (1, nonce)), now);
+    for key in 1..400 {
+        let mut large = keyed(2, key, 1, now);
+        large.size = 100_000;
+        pool.insert(large).unwrap();
+    }
+    while pool.has_work() {
+        turn(&mut pool, now, gap);
+    }
+    let evicted = pool.evict_early_excess(|_| true);
+    assert!(!evicted.is_empty() && evicted.iter().all(|pending| pending.size == 100_000));
 }

@@ -186,7 +186,12 @@ impl Stripe {
 
 impl OwedKeys {
     #[cfg(test)]
-    pub fn add_send(&mut self, (home, signer): crate::pending::Sender, highest_nonce: u64, until: u64) {
+    pub fn add_send(
+        &mut self,
+        crate::pending::Sender { home, signer, .. }: crate::pending::Sender,
+        highest_nonce: u64,
+        until: u64,
+    ) {
         self.stripes[stripe_of(signer)].add_sends(signer, Sends { home, highest_nonce, until });
     }
 
@@ -216,7 +221,7 @@ impl OwedKeys {
 
     /// Whether the redo may have this very transaction, at `cursor` or later.
     pub fn may_include(&self, pending: &Pending, cursor: u64) -> bool {
-        let (home, signer) = pending.sender();
+        let (home, signer) = pending.sender().account();
         self.sends_of(signer)
             .any(|it| it.home == home && pending.nonce <= it.highest_nonce && cursor < it.until)
     }

@@ -1,6 +1,6 @@
 //! The frames that workers have, from their offers until those are settled. No I/O.
 //!
-//! A signer's transactions are in at most one offer's queues at a time. Those that come meanwhile wait here.
+//! The transactions of one [strand](Pending::strand) wait for any offer that has earlier ones in its queues.
 
 use crate::{
     assembler::Encoded,
@@ -9,12 +9,12 @@ use crate::{
     pool::Offer,
     turns::{Done, Manner, Plan, Turns},
 };
-use alloy_primitives::Address;
 use flotilla_probe::{Step, step};
 use flotilla_protocol::Refusal;
-use foldhash::HashMap;
+use foldhash::{HashMap, quality::RandomState};
 use std::{
     collections::{VecDeque, hash_map::Entry},
+    hash::BuildHasher,
     time::Instant,
 };
 use tokio::sync::oneshot;
@@ -23,8 +23,9 @@ pub struct Flights {
     pub turns: Turns,
     /// Oldest first.
     out: VecDeque<Flight>,
-    /// The last turn in which each is on offer, by its [`print`].
-    signers: HashMap<u64, u64>,
+    /// The last turn in which each is on offer, by its hash. Two that shared one would only share their waits.
+    strands: HashMap<u64, u64>,
+    printer: RandomState,
 }
 
 pub struct Flight {
@@ -32,20 +33,15 @@ pub struct Flight {
     manner: Manner,
     /// `None` for a redo's frame.
     pub offer: Option<Offer>,
-    /// Its signers' later transactions, each with its refusal if a trial has set it aside.
+    /// Its strands' later transactions, each with its refusal if a trial has set it aside.
     pub held: Vec<(Pending, Option<Refusal>)>,
     pub encoded: oneshot::Receiver<Encoded>,
     done: Option<Box<Done>>,
 }
 
-/// It hashes faster than the address. Two signers that shared one would only share their waits.
-fn print(signer: Address) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|at| signer[19 - at]))
-}
-
 impl Flights {
     pub fn new(turns: Turns) -> Self {
-        Self { turns, out: VecDeque::new(), signers: HashMap::default() }
+        Self { turns, out: VecDeque::new(), strands: HashMap::default(), printer: RandomState::default() }
     }
 
     pub fn len(&self) -> usize {
@@ -74,15 +70,17 @@ impl Flights {
             assert!([last.manner, manner] == [Manner::Ahead; 2], "a frame with helpers runs alone");
             step(Step::Reached("frames ahead"));
         }
-        self.signers.extend(offer.iter().flat_map(Offer::signers).map(|signer| (print(signer), turn)));
+        self.strands.extend(
+            offer.iter().flat_map(Offer::strands).map(|strand| (self.printer.hash_one(strand), turn)),
+        );
         let (task, encoded) = self.turns.task(plan);
         self.out.push_back(Flight { began: now, manner, offer, held: Vec::new(), encoded, done: None });
         effects.push(Effect::Execute(task.into()));
     }
 
-    /// Where to put a transaction whose signer is on offer.
+    /// Where to put a transaction whose strand is on offer.
     pub fn holder_of(&mut self, pending: &Pending) -> Option<&mut Vec<(Pending, Option<Refusal>)>> {
-        let turn = *self.signers.get(&print(pending.sender().1))?;
+        let turn = *self.strands.get(&self.printer.hash_one(pending.strand()))?;
         Some(&mut self.flight(turn).held)
     }
 
@@ -95,8 +93,8 @@ impl Flights {
     pub fn land(&mut self) -> Option<(Flight, Done)> {
         let mut flight = self.out.pop_front_if(|flight| flight.done.is_some())?;
         let done = *flight.done.take()?;
-        for signer in flight.offer.iter().flat_map(Offer::signers) {
-            if let Entry::Occupied(last) = self.signers.entry(print(signer))
+        for strand in flight.offer.iter().flat_map(Offer::strands) {
+            if let Entry::Occupied(last) = self.strands.entry(self.printer.hash_one(strand))
                 && *last.get() == done.turn
             {
                 last.remove();

@@ -54,7 +54,7 @@ impl Summary {
             for (key, value) in &changes.writes {
                 let (Key::Account(address), account) = (*key, value.as_account()) else { break };
                 if has_authorizations || account.code_hash.is_some() {
-                    nonces.push(((*chain, address), account.nonce));
+                    nonces.push((Sender::own(*chain, address), account.nonce));
                 }
             }
         }

@@ -343,3 +343,27 @@ fn a_send_that_a_live_builder_has_no_room_to_read_is_refused_at_its_deadline() {
     pending.sweep(later);
     assert!(matches!(outcome.try_recv(), Ok(Outcome::Refused(Refusal::Overloaded { .. }))));
 }
+
+#[test]
+fn only_a_call_that_the_operator_has_named_passes_the_queue() {
+    use flotilla_protocol::{Chain, Priorities, PriorityCall, rpc::builder::Lane};
+    let (mut pending, now) = (Pending::default(), Instant::now());
+    let calls = vec![PriorityCall { chain: HOME, address: TARGET, selector: [1; 4].into() }];
+    pending.priorities = Priorities { version: 1, calls }.into();
+    let named = call(HOME, TARGET, vec![1; 36]);
+    let others = [
+        (HOME, TARGET, vec![2; 4]),
+        (HOME, TARGET, vec![1; 3]),
+        (HOME, SIGNER, vec![1; 4]),
+        (Chain::new(9).unwrap(), TARGET, vec![1; 4]),
+    ];
+    for sent in others.map(|(home, to, input)| call(home, to, input)).into_iter().chain([named.clone()]) {
+        let (hash, marks) = (sent.hash, Marks::of(&sent));
+        pending.admit(sent, &marks, now).unwrap();
+        pending.recovered(hash, Some(SIGNER));
+    }
+    pending.reroute(1);
+    let batch = pending.take_batch(1, usize::MAX, now);
+    assert_eq!(batch[0].hash, named.hash);
+    assert!(batch.iter().map(|it| it.lane == Lane::PRIORITY).eq([true, false, false, false, false]));
+}
