@@ -98,6 +98,12 @@ impl Executor {
         Self::with_clock_step(params, Duration::from_micros(50))
     }
 
+    /// The same, by a clock that leaves it time to spare.
+    #[cfg(test)]
+    pub fn unhurried(params: &Params) -> Self {
+        Self::with_clock_step(params, Duration::from_micros(5))
+    }
+
     #[cfg(test)]
     fn with_clock_step(params: &Params, step: Duration) -> Self {
         let fast = Engine::parallel(params.clone(), Options::new(NonZeroUsize::MIN)).unwrap();

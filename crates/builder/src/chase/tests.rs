@@ -15,6 +15,7 @@ use flotilla_protocol::{Account, Event, Key, Lease, Overload, Params, Refusal, T
 use flotilla_view::Fetched;
 use std::{
     collections::HashMap,
+    slice::Chunks,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -51,14 +52,26 @@ const FAST: Speed = Speed { read_ms: 2, turn_ms: 1 };
 /// Gives a new builder two calls and a payment every 5 ms. Returns, for each call, the millisecond in which it
 /// succeeded, or its refusal.
 fn start_cold(speed: Speed, calls: &[Arc<Transaction>]) -> Vec<Result<u64, Refusal>> {
+    serve(speed, calls.chunks(2), (Executor::serial, &stored))
+}
+
+type World<'a> = (fn(&Params) -> Executor, &'a dyn Fn(&Key) -> Value);
+
+/// The same for any batches of calls, with this engine and what the shards hold.
+fn serve(
+    speed: Speed,
+    mut arrivals: Chunks<Arc<Transaction>>,
+    (executor, stored): World,
+) -> Vec<Result<u64, Refusal>> {
+    let calls = arrivals.clone().flatten();
     let (params, start) = (Params { slot_ms: 3_600_000, ..Params::default() }, Instant::now());
-    let mut sequencer = Sequencer::new("this".into(), params.clone(), 16, Executor::serial(&params), start);
+    let mut sequencer = Sequencer::new("this".into(), params.clone(), 16, executor(&params), start);
     let logged = |event| Input::Log { index: 0, event, digest: None };
     let mut inputs = vec![
         (0, logged(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 })),
         (0, logged(Event::Epoch(Lease { epoch: 1, holder: Some("this".into()) }))),
     ];
-    let (mut arrivals, mut assembler, mut outcomes) = (calls.chunks(2), None, HashMap::<TxHash, _>::new());
+    let (mut assembler, mut outcomes) = (None, HashMap::<TxHash, _>::new());
     for ms in 0..1_000 {
         let now = start + Duration::from_millis(ms);
         if ms % 5 == 0 {
@@ -73,6 +86,7 @@ fn start_cold(speed: Speed, calls: &[Arc<Transaction>]) -> Vec<Result<u64, Refus
         inputs.extract_if(.., |(due, _)| *due <= ms).for_each(|(_, input)| sequencer.handle(input, now));
         sequencer.fetch(now);
         sequencer.step(now);
+        sequencer.wait_for_engine();
         sequencer.fetch(now);
         for effect in sequencer.take_effects() {
             match effect {
@@ -98,7 +112,7 @@ fn start_cold(speed: Speed, calls: &[Arc<Transaction>]) -> Vec<Result<u64, Refus
             }
         }
     }
-    calls.iter().map(|call| outcomes[&call.hash].clone()).collect()
+    calls.map(|call| outcomes[&call.hash].clone()).collect()
 }
 
 #[test]
@@ -173,5 +187,24 @@ fn a_round_costs_two_runs_however_many_wait_and_though_time_runs_out() {
         chase.advance(&mut pool, &mut cold, |_| None, now);
         chase.advance(&mut pool, &mut cold, missing, now);
         assert_eq!((runs, pool.runnable()), if round < TURNS_AFTER[0] { (2, 0) } else { (0, 100) });
+    }
+}
+
+#[test]
+fn one_senders_cold_keys_are_fetched_together() {
+    // Each takes the next number, and stores at its hash, as an order book does.
+    let code = hex!("5f54600101805f555f52600160205f205500");
+    let stored = |key: &Key| match key {
+        Key::Code(_) => Value::Code(code.into()),
+        Key::Account(LIST) => {
+            Value::account(Account { code_hash: Some(keccak256(code)), ..Account::default() })
+        }
+        Key::Storage(..) => Value::Absent,
+        key => stored(key),
+    };
+    let calls = Vec::from_iter((0..700).map(|nonce| sign(1, nonce, LIST, 0)));
+    let served = serve(Speed { read_ms: 10, ..FAST }, calls.chunks(7), (Executor::unhurried, &stored));
+    for (place, outcome) in (0..).zip(served) {
+        assert!(outcome.as_ref().is_ok_and(|at| *at <= place / 7 * 5 + 60), "call {place}: {outcome:?}");
     }
 }

@@ -3,6 +3,9 @@
 //! They all miss the same key, and once it has come only the first gets through. So one thread runs them one after another as
 //! if every missing key were absent, which a new one is. That gives each its own key, and those of some yet to arrive.
 //!
+//! The same serves one sender's transactions behind one that misses keys. Their guesses were made too early to miss
+//! anything, and the committer does not run them, so each would otherwise take a round trip of its own.
+//!
 //! A call that has had little to do ends with this. After a busier one, a helper does it while the next is being committed.
 
 use super::{
@@ -28,7 +31,7 @@ const MAX_KEYS: usize = 32;
 
 type Keys = Vec<(Chain, Key)>;
 
-/// The transactions that wait together for one contract's storage.
+/// The transactions that wait together for one contract's storage, or for their senders' earlier ones.
 #[derive(Default)]
 pub struct Line {
     /// With their places among those left out.
@@ -59,15 +62,27 @@ impl Line {
             .iter()
             .flat_map(|(_, why)| slots(why))
             .for_each(|(key, _)| *waiters.entry(key).or_default() += 1);
-        let (mut lines, mut stuck) = (BTreeMap::<Contract, Self>::new(), HashMap::default());
-        for (at, (index, why)) in left_out.iter().enumerate().take_while(|_| !waiters.is_empty()) {
+        let has_misses = left_out.iter().any(|(_, why)| matches!(why, LeftOut::Missing(_)));
+        let behind = left_out.iter().filter(|(_, why)| has_misses && !is_strict && *why == LeftOut::Behind);
+        // For each sender that has some behind, its line once it has missed keys.
+        let mut senders = HashMap::from_iter(behind.map(|(index, _)| (offered(*index).sender(), None)));
+        let (mut lines, mut stuck) = (BTreeMap::<Option<Contract>, Self>::new(), HashMap::default());
+        for (at, (index, why)) in left_out.iter().enumerate().take_while(|_| has_misses) {
             let shared =
                 slots(why).find(|(key, _)| is_strict || waiters[key] > 1).map(|(_, contract)| contract);
             stuck.extend(shared.map(|contract| (target(offered(*index)), contract)));
             let behind =
                 || (*why == LeftOut::Behind).then(|| stuck.get(&target(offered(*index))).copied())?;
-            if let Some(contract) = shared.or_else(behind) {
-                lines.entry(contract).or_default().transactions.push((at, offered(*index).clone()));
+            let contract = shared.or_else(behind);
+            let own = match (senders.get_mut(&offered(*index).sender()), why) {
+                (Some(line), LeftOut::Missing(keys)) if keys.len() <= MAX_KEYS => {
+                    Some(*line.get_or_insert(contract))
+                }
+                (Some(line), LeftOut::Behind) => *line,
+                _ => None,
+            };
+            if let Some(line) = contract.map(Some).or(own) {
+                lines.entry(line).or_default().transactions.push((at, offered(*index).clone()));
             }
         }
         lines.into_values().collect()
