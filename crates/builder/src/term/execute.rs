@@ -28,6 +28,8 @@ const FRAME_TIME: Duration = Duration::from_millis(10);
 /// A frame that runs ahead is full with this many transactions. From a backlog it takes up to the second figure, which
 /// costs every role less.
 const AHEAD: (usize, usize) = (512, 1024);
+/// While no frame is out and none is full, one with this many transactions is done sooner with the engine's helpers.
+const WORTH_HELPERS: usize = 96;
 /// Frames start to run ahead once fewer than one transaction in so many is [rough](flotilla_engine::Engine::roughness), and
 /// stop at the second figure. Older drafts are spoiled more often.
 const SMOOTH: [usize; 2] = [24, 12];
@@ -46,7 +48,14 @@ impl Term {
     /// Of the next frame that a worker takes. While verifiers set the pace, each must know what the last has used.
     pub(super) fn manner(&self, head: &Head) -> Manner {
         let is_paced = head.pace.is_on() && self.run.redo.is_none();
-        if self.is_smooth && head.workers > 1 && !is_paced { Manner::Ahead } else { Manner::Alone }
+        let has_idle_cores = self.run.redo.is_none()
+            && self.run.flights.is_empty()
+            && (WORTH_HELPERS..threshold(AHEAD.0)).contains(&self.pool.lines.ready());
+        if self.is_smooth && head.workers > 1 && !is_paced && !has_idle_cores {
+            Manner::Ahead
+        } else {
+            Manner::Alone
+        }
     }
 
     pub(super) fn note_roughness(&mut self, roughness: f64) {
