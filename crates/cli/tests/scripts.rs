@@ -21,7 +21,7 @@ fn main() {
         let stage = if is_timed { "timed::" } else { "" };
         tests.push(Trial::test(format!("{stage}clients::{file}"), move || clients("--start", &file)));
     }
-    for file in ["viem", "transport", "executed-logs", "reorg"] {
+    for file in ["viem", "transport", "executed-logs", "receipt-feeds", "reorg"] {
         tests.push(Trial::test(format!("clients::sending::{file}"), || clients("--start-sending", file)));
     }
 

@@ -67,8 +67,13 @@ pub struct RankedLog {
     pub log: Log,
 }
 
-impl RankedLog {
-    /// Its [`Offset::entry`], by which a frame's logs are ordered.
+/// What a feed reports of a transaction's entry.
+pub trait Ranked {
+    /// Its [`Offset::entry`], by which a frame's items are ordered.
+    fn entry(&self) -> (u32, Chain);
+}
+
+impl Ranked for RankedLog {
     fn entry(&self) -> (u32, Chain) {
         (self.order.1, self.place.transaction.block.chain)
     }
@@ -145,40 +150,50 @@ impl LogQuery {
     }
 }
 
-/// Shows `visit` a step's logs while it has room for more. Returns where the rest begin, if there are any.
-/// It may leave out those that do not match `filter`.
+/// [Walks](walk_parts) a step's logs. It may leave out those that do not match `filter`.
 pub fn walk(
     cache: &PartLogs,
     step: &Step,
     from: Offset,
     filter: Option<&Filter>,
-    mut visit: impl FnMut(&RankedLog) -> Result<bool, RpcError>,
+    visit: impl FnMut(&RankedLog) -> Result<bool, RpcError>,
+) -> Result<Option<Offset>, RpcError> {
+    walk_parts(step, from, |part| cache.get(part, filter), visit)
+}
+
+/// Shows `visit` the items that are `read` from a step's parts while it has room for more. Returns where the rest begin,
+/// if there are any.
+pub fn walk_parts<T: Ranked>(
+    step: &Step,
+    from: Offset,
+    read: impl Fn(&BlockPart) -> Result<Option<Arc<[T]>>, DecodeError>,
+    mut visit: impl FnMut(&T) -> Result<bool, RpcError>,
 ) -> Result<Option<Offset>, RpcError> {
     let (mut has_room, mut searched) = (true, 0);
     for group in step.groups_from(from) {
         if searched >= PAGE_LOGS {
             return Ok(Some(Offset::before(group.index + u32::from(step.removed))));
         }
-        let parts = group.parts.iter().map(|part| cache.get(part, filter)).collect::<Result<Vec<_>, _>>()?;
-        let mut logs = Vec::from_iter(parts.iter().flatten().flat_map(|logs| logs.iter()));
-        searched += logs.len();
-        logs.sort_by_key(|it| it.entry());
-        let before = |entry| logs.partition_point(|it| Some(it.entry()) < entry);
-        let whole = if step.removed { logs.len() } else { 0 };
+        let parts = group.parts.iter().map(&read).collect::<Result<Vec<_>, _>>()?;
+        let mut items = Vec::from_iter(parts.iter().flatten().flat_map(|items| items.iter()));
+        searched += items.len();
+        items.sort_by_key(|it| it.entry());
+        let before = |entry| items.partition_point(|it| Some(it.entry()) < entry);
+        let whole = if step.removed { items.len() } else { 0 };
         let mut passed = if group.index == from.group {
             // The entry may be on a chain that this step leaves out, if another's filter ended the last page.
-            let end = logs.partition_point(|it| from.entry.is_none_or(|entry| it.entry() <= entry));
+            let end = items.partition_point(|it| from.entry.is_none_or(|entry| it.entry() <= entry));
             before(from.entry).saturating_add(from.logs).min(end)
         } else {
             whole
         };
-        while passed != logs.len() - whole {
+        while passed != items.len() - whole {
             if !has_room {
-                let entry = logs[..passed].last().filter(|_| step.chains.len() > 1).map(|it| it.entry());
+                let entry = items[..passed].last().filter(|_| step.chains.len() > 1).map(|it| it.entry());
                 return Ok(Some(Offset { group: group.index, logs: passed - before(entry), entry }));
             }
             let next = if step.removed { passed - 1 } else { passed + 1 };
-            has_room = visit(logs[passed.min(next)])?;
+            has_room = visit(items[passed.min(next)])?;
             passed = next;
         }
     }

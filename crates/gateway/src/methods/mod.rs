@@ -19,6 +19,7 @@ mod next_nonce;
 mod pending;
 mod polls;
 mod reads;
+mod receipt_feeds;
 mod receipts;
 mod record_pieces;
 mod revisions;
@@ -62,6 +63,7 @@ use std::{
 
 const RENDERED_BYTES: u64 = 64 << 20;
 const PART_LOGS_BYTES: u64 = 128 << 20;
+const PART_RECEIPTS_BYTES: u64 = 128 << 20;
 const REVISIONS_BYTES: u64 = 64 << 20;
 const FETCHED_BYTES: u64 = 64 << 20;
 const LOG_SUMMARIES_BYTES: u64 = 256 << 20;
@@ -87,6 +89,7 @@ pub struct Api {
     polls: polls::Polls,
     rendered: Arc<blocks::Rendered>,
     part_logs: Arc<log_pages::PartLogs>,
+    part_receipts: Arc<receipt_feeds::PartReceipts>,
     /// By [`Reach`].
     fanouts: [Arc<fanout::Fanout>; 2],
     frame_revisions: Arc<revisions::FrameRevisions>,
@@ -309,6 +312,7 @@ impl Api {
             fanouts: [Reach::Sealed, Reach::Executed]
                 .map(|reach| fanout::Fanout::new(reach, part_logs.clone())),
             part_logs,
+            part_receipts: Arc::new(sized_cache(PART_RECEIPTS_BYTES)),
             frame_revisions: Arc::new(sized_cache(REVISIONS_BYTES)),
             log_summaries: Arc::new(sized_cache(LOG_SUMMARIES_BYTES)),
             fetched: Arc::new(sized_cache(FETCHED_BYTES)),

@@ -9,6 +9,7 @@ use super::{
     filters::random_id,
     log_pages::LogQuery,
     logs::ends,
+    receipt_feeds::{ExecutedFilter, ReceiptFilter},
     revisions::RevisionFilter,
     watch::Watch,
 };
@@ -207,6 +208,14 @@ impl Api {
                 }
                 (Some(Watch::Logs(LogQuery::extended(filter)?, Reach::Executed)), 3, from)
             }
+            "flotilla_executedReceipts" => {
+                let filter: ExecutedFilter = params.or_default(1)?;
+                let from = filter.from_block.unwrap_or(Latest);
+                (Some(Watch::Receipts(ReceiptFilter::Executed(filter).bounded()?)), 2, from)
+            }
+            "transactionReceipts" => {
+                (Some(Watch::Receipts(ReceiptFilter::Sealed(params.or_default(1)?).bounded()?)), 2, Latest)
+            }
             "flotilla_revisions" => {
                 let mut filter: RevisionFilter = params.or_default(1)?;
                 filter.url = url;
@@ -233,6 +242,10 @@ impl Api {
             chains = self.chains_at(None);
             (cursor, *restarts) =
                 self.mirror.ledger().map(|ledger| (ledger.end(chains), ledger.restarts()))?;
+        } else if matches!(&watch, Some(Watch::Receipts(it)) if it.reach() == Reach::Executed)
+            && from.is_latest()
+        {
+            cursor = self.mirror.ledger()?.end(chains);
         }
         Ok(watch.map(|watch| Feed { watch, chains, cursor }))
     }

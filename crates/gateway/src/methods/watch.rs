@@ -4,6 +4,7 @@ use super::{
     Api,
     log_pages::LogQuery,
     logs::{ends, reversed_range},
+    receipt_feeds::ReceiptFilter,
     revisions::RevisionFilter,
 };
 use crate::{
@@ -29,6 +30,7 @@ pub enum Watch {
     Logs(Arc<LogQuery>, Reach),
     /// With the ledger's count of restarts when it began.
     Revisions(Arc<RevisionFilter>, u32),
+    Receipts(Arc<ReceiptFilter>),
     BlockHashes,
     Headers,
     /// There is no public pool, so transactions are reported when their block is sealed.
@@ -64,15 +66,17 @@ impl Watch {
         match self {
             Self::Logs(query, _) => query.terms() * each,
             Self::Revisions(filter, _) => filter.bytes(),
+            Self::Receipts(filter) => filter.terms() * each,
             _ => 0,
         }
     }
 
-    /// How many subscriptions it counts as. These two read every frame or block by themselves.
+    /// How many subscriptions it counts as. These read every frame or block by themselves.
     pub fn places(&self) -> usize {
         match self {
             Self::Revisions(..) => 256,
-            Self::Transactions { .. } => 32,
+            Self::Receipts(filter) if filter.reach() == Reach::Executed => 256,
+            Self::Transactions { .. } | Self::Receipts(_) => 32,
             _ => 1,
         }
     }
@@ -81,6 +85,7 @@ impl Watch {
         match self {
             Self::Logs(_, reach) => *reach,
             Self::Revisions(..) => Reach::Executed,
+            Self::Receipts(filter) => filter.reach(),
             _ => Reach::Sealed,
         }
     }
@@ -90,7 +95,7 @@ impl Watch {
         let totals = header.totals(chain);
         match self {
             Self::Logs(query, _) => totals.logs > 0 && query.covers(&header.block(chain)),
-            Self::Transactions { .. } => totals.listed > 0,
+            Self::Transactions { .. } | Self::Receipts(_) => totals.listed > 0,
             Self::BlockHashes | Self::Headers | Self::Revisions(..) => false,
         }
     }
@@ -106,6 +111,10 @@ pub struct Items {
 pub type Page = (Items, Option<Offset>);
 
 impl Items {
+    pub fn new(connection: &Connection) -> Self {
+        Self { list: Vec::new(), charge: connection.charge(0) }
+    }
+
     pub fn push(&mut self, item: Json) -> Result<(), RpcError> {
         self.charge.try_grow(item.footprint())?;
         self.list.push(item);
@@ -130,7 +139,7 @@ impl Api {
         step: Arc<Step>,
         from: Offset,
     ) -> Result<Page, RpcError> {
-        let mut items = Items { list: Vec::new(), charge: Connection::current().charge(0) };
+        let mut items = Items::new(&Connection::current());
         let first = step.groups_from(from).next().map(|group| group.parts[0].block);
         let sealed = chains.iter().next().zip(step.header.as_ref());
         match watch.clone() {
@@ -140,6 +149,10 @@ impl Api {
             }
             Watch::Revisions(filter, _) => {
                 return self.revisions(filter, step, from, items).await;
+            }
+            Watch::Receipts(filter) if first.is_some() => {
+                let cache = self.part_receipts.clone();
+                return self.workers.run(move || filter.page(&cache, &step, from, items)).await;
             }
             Watch::Transactions { in_full } if first.is_some() && !step.removed => {
                 return self.workers.run(move || transactions(&step, from, in_full, items)).await;

@@ -16,6 +16,19 @@ pub fn receipt_bytes(transaction: &Placed) -> usize {
 
 pub fn receipt(transaction: &Placed) -> Json {
     step(Step::Shown(transaction.probed()));
+    let mut json = unclosed_receipt(transaction, false);
+    json.text("}");
+    json
+}
+
+/// A receipt with its chain. `removed` says that a reorg revoked it.
+pub fn executed_receipt(transaction: &Placed, removed: bool) -> Json {
+    let (mut json, block) = (unclosed_receipt(transaction, removed), transaction.block());
+    json.number(r#","chainId":"#, block.chain.id(block.ids)).text(ending(removed));
+    json
+}
+
+fn unclosed_receipt(transaction: &Placed, removed: bool) -> Json {
     let entry = transaction.entry();
     let (context, gas_used) = (&entry.context, entry.totals().gas_used);
     let mut json = Json::with_capacity(receipt_bytes(transaction));
@@ -55,9 +68,9 @@ pub fn receipt(transaction: &Placed) -> Json {
         .fixed(r#","logsBloom":"#, &bloom.0)
         .text(r#","logs":["#);
     for (place, log) in transaction.logs() {
-        write_log(json.next_item(), &place, log, false);
+        write_log(json.next_item(), &place, log, removed);
     }
-    json.text("]}");
+    json.text("]");
     json
 }
 
@@ -118,7 +131,11 @@ fn write_log(json: &mut Json, place: &LogPlace, log: &Log, removed: bool) {
     position(json, &place.transaction);
     json.number(r#","blockTimestamp":"#, place.transaction.block.timestamp)
         .number(r#","logIndex":"#, place.index)
-        .text(if removed { r#","removed":true}"# } else { r#","removed":false}"# });
+        .text(ending(removed));
+}
+
+fn ending(removed: bool) -> &'static str {
+    if removed { r#","removed":true}"# } else { r#","removed":false}"# }
 }
 
 fn position(json: &mut Json, place: &TxPlace) {

@@ -50,6 +50,13 @@ fn unplaced(envelope: TxEnvelope, from: Address) -> Transaction {
     }
 }
 
+/// The `to` of its receipt. A creation has none.
+pub fn recipient(transaction: &Placed) -> Option<Address> {
+    transaction
+        .envelope()
+        .map_or_else(|| Some(guest_call(transaction).0), |it| alloy_consensus::Transaction::to(&it))
+}
+
 /// The target and input of the first call that entered this chain.
 pub(super) fn guest_call(transaction: &Placed) -> (Address, Bytes) {
     let first = transaction.entry().calls.iter().find(|call| call.to_chain == transaction.block().chain);
