@@ -30,10 +30,6 @@ export async function openSocket(url) {
       socket.send(JSON.stringify({ jsonrpc: "2.0", id, method, params }));
     });
   /** An array that fills with the subscription's events. @param {unknown[]} params */
-  const subscribe = async (...params) => {
-    const { result, error } = await ask("eth_subscribe", ...params);
-    if (error) throw new Error(`cannot subscribe: ${error.message}`);
-    return feed(result);
-  };
+  const subscribe = async (...params) => feed((await ask("eth_subscribe", ...params)).result);
   return { ask, subscribe, close: () => socket.close() };
 }

@@ -42,6 +42,15 @@ pub const PART: Target = Target {
                 Ok(&entry.logs)
             );
             assert_eq!(outline.decode(outlined).as_ref(), Ok(entry));
+            let output = match &entry.kind {
+                flotilla_protocol::EntryKind::Home { output, .. } => &output[..],
+                flotilla_protocol::EntryKind::Guest => &[],
+            };
+            let results = outline.results(outlined, &mut Vec::new()).unwrap();
+            assert_eq!(results, flotilla_protocol::Results::of(output, &entry.logs));
+            assert!(
+                results.output() == output && results.logs().map(|log| log.to_log()).eq(entry.logs.clone())
+            );
         }
         assert_eq!(part.encode().1.decode(), Ok(part));
         true

@@ -1,11 +1,12 @@
 //! Blocks and their transactions, in one shape whether they come from memory or from a chain node.
 
+use crate::receipt::HomeReceipt;
 use alloy_consensus::TxEnvelope;
 use alloy_eips::Decodable2718;
-use alloy_primitives::{B256, Bytes, TxHash};
+use alloy_primitives::{Address, B256, Bytes, TxHash};
 use flotilla_protocol::{
     Branch, Call, Chain, ChainIds, ChainRoots, Entry, EntryKind, EntryOutline, FirstBlock, Log, Outline,
-    RecordHash, RecordHeader, Rules, Slot, SlotEnv, Totals, codec::DecodeError, read_kept_output,
+    RecordHash, RecordHeader, Rules, SYSTEM_ADDRESS, Slot, SlotEnv, Totals, codec::DecodeError,
     rpc::shard::StoredPart,
 };
 use serde::{Deserialize, Serialize};
@@ -158,15 +159,35 @@ impl PlacedPart {
             .collect()
     }
 
+    /// The same in their small form. `wanted` is asked about each entry at home, in order.
+    pub fn home_receipts(parts: &[Self], mut wanted: impl FnMut(&TxHash) -> bool) -> Vec<HomeReceipt> {
+        let (mut receipts, mut scratch) = (Vec::new(), Vec::new());
+        for (part, (entry, before)) in
+            parts.iter().flat_map(|part| std::iter::repeat(part).zip(part.placed()))
+        {
+            if entry.totals.home > 0 && wanted(&entry.context.hash) {
+                receipts.extend(HomeReceipt::read(part, entry, before, &mut scratch));
+            }
+        }
+        receipts
+    }
+
+    /// Each entry, with the totals of the block's earlier transactions.
+    fn placed(&self) -> impl Iterator<Item = (&EntryOutline, Totals)> {
+        self.outline.entries.iter().scan(self.before, |totals, entry| {
+            let before = *totals;
+            *totals += entry.totals;
+            Some((entry, before))
+        })
+    }
+
     fn select_with(
         &self,
         decode: fn(&Outline, &EntryOutline) -> Result<Entry, DecodeError>,
         mut wanted: impl FnMut(&EntryOutline, Totals) -> bool,
     ) -> impl Iterator<Item = Result<Placed, DecodeError>> {
-        let (block, frame, mut totals) = (self.block, self.outline.frame, self.before);
-        self.outline.entries.iter().filter_map(move |entry| {
-            let before = totals;
-            totals += entry.totals;
+        let (block, frame) = (self.block, self.outline.frame);
+        self.placed().filter_map(move |(entry, before)| {
             let place = |entry| Placed::new(block, frame, before, entry);
             wanted(entry, before).then(|| decode(&self.outline, entry).map(place))
         })
@@ -208,15 +229,6 @@ impl Placed {
         Self { block, frame, before, entry: entry.into() }
     }
 
-    /// Gives an entry from an extract the signed bytes that it lacks.
-    pub fn restore_raw(&mut self, signed: &Bytes) {
-        if let EntryKind::Home { raw, .. } = &mut Arc::make_mut(&mut self.entry).kind
-            && raw.is_empty()
-        {
-            *raw = signed.clone();
-        }
-    }
-
     pub fn place(&self) -> TxPlace {
         TxPlace { block: *self.block(), hash: self.hash(), index: self.before.listed }
     }
@@ -253,11 +265,6 @@ impl Placed {
         self.frame
     }
 
-    pub fn probed(&self) -> flotilla_probe::Receipt<'_> {
-        let BlockRef { branch, slot, .. } = self.block;
-        flotilla_probe::Receipt { branch, slot, frame: self.frame, transaction: &self.entry.context.hash.0 }
-    }
-
     pub fn is_home(&self) -> bool {
         self.entry().kind != EntryKind::Guest
     }
@@ -270,16 +277,10 @@ impl Placed {
         }
     }
 
-    /// If it failed with revert data: as much of that as its home chain keeps, and the length of the whole.
-    pub fn revert_data(&self) -> Option<(&[u8], u64)> {
-        match self.entry() {
-            Entry { kind: EntryKind::Home { output, .. }, context, .. }
-                if !context.success && !output.is_empty() =>
-            {
-                Some(read_kept_output(self.block.rules, output))
-            }
-            _ => None,
-        }
+    /// The target and input of the first call that entered this chain.
+    pub fn guest_call(&self) -> (Address, Bytes) {
+        let first = self.entry().calls.iter().find(|call| call.to_chain == self.block.chain);
+        first.map_or((SYSTEM_ADDRESS, Bytes::new()), |call| (call.request.to, call.request.input.clone()))
     }
 
     pub fn revisions(&self) -> Option<u16> {

@@ -22,6 +22,7 @@ mod limits;
 mod message;
 mod methods;
 mod mirror;
+mod receipt;
 mod render;
 mod rpc;
 mod send;

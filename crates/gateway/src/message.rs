@@ -1,6 +1,11 @@
 //! JSON-RPC 2.0 envelopes. Requests are parsed in place, and replies are built round finished JSON.
 
-use crate::{error::RpcError, limits, render::Json};
+use crate::{
+    error::RpcError,
+    limits,
+    receipt::HomeReceipt,
+    render::{self, Json},
+};
 use alloy_primitives::{Bytes, hex};
 use flotilla_protocol::Chain;
 use serde::{Deserialize, Deserializer};
@@ -114,6 +119,11 @@ pub fn reply(id: &RawValue, result: Result<Json, RpcError>) -> Json {
         Err(error) => (r#","error":"#, error.into_json()),
     };
     json.enclosed(&[REPLY_START, id.get(), field], "}")
+}
+
+/// The same for a send's receipt, which is written in its place.
+pub fn receipt_reply(id: &RawValue, receipt: &HomeReceipt) -> Json {
+    render::enclosed_receipt(receipt.view(), &[REPLY_START, id.get(), r#","result":"#], "}")
 }
 
 /// The same for a short error that many replies share.

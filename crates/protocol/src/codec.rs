@@ -105,9 +105,23 @@ pub mod packed {
         Deserialize, Deserializer, Serialize, Serializer,
         de::{DeserializeOwned, Error},
     };
+    use std::cell::Cell;
+
+    const KEPT_BYTES: usize = 256 << 10;
+
+    thread_local! {
+        static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+    }
 
     pub fn serialize<S: Serializer>(value: &impl Serialize, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&super::encode(value))
+        let mut bytes = SCRATCH.take();
+        bytes.clear();
+        super::encode_into(value, &mut bytes);
+        let serialized = serializer.serialize_bytes(&bytes);
+        if bytes.capacity() <= KEPT_BYTES {
+            SCRATCH.set(bytes);
+        }
+        serialized
     }
 
     pub fn deserialize<'de, T: DeserializeOwned, D: Deserializer<'de>>(

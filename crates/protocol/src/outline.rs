@@ -4,11 +4,11 @@
 //! log, topic and call. An outline checks those without keeping them, and decodes an entry only when asked.
 
 use crate::{
-    Chain, Changes, EncodedPart, Entry, EntryKind, Totals, TxContext,
+    Chain, Changes, EncodedPart, Entry, EntryKind, Results, Totals, TxContext,
     codec::DecodeError,
-    packing::{Reader, Table, decompress},
+    packing::{Left, Reader, Table, decompress},
 };
-use alloy_primitives::TxHash;
+use alloy_primitives::{B256, TxHash};
 
 const USUAL_TX_BYTES: usize = 512;
 
@@ -32,7 +32,7 @@ pub struct EntryOutline {
     pub totals: Totals,
     /// `None` in a guest's entry.
     pub revisions: Option<u16>,
-    start: usize,
+    left: Left,
 }
 
 impl Outline {
@@ -64,8 +64,17 @@ impl Outline {
         Ok(self.decode_up_to_calls(entry)?.0)
     }
 
+    /// Only the entry's output and logs. `scratch` may hold anything.
+    pub fn results(&self, entry: &EntryOutline, scratch: &mut Vec<B256>) -> Result<Results, DecodeError> {
+        Ok(self.table.reader(self.last(entry.left.output)).results(self.last(entry.left.logs), scratch)?)
+    }
+
+    fn last(&self, bytes: u32) -> &[u8] {
+        &self.packed[self.packed.len() - bytes as usize..]
+    }
+
     fn decode_up_to_calls(&self, entry: &EntryOutline) -> Result<(Entry, Reader<'_, '_>), DecodeError> {
-        let mut reader = self.table.reader(&self.packed[entry.start..]);
+        let mut reader = self.table.reader(self.last(entry.left.entry));
         let (decoded, _) =
             reader.entry_up_to_calls(&mut Vec::with_capacity(USUAL_TX_BYTES), entry.context.hash)?;
         Ok((decoded, reader))
@@ -93,19 +102,13 @@ impl EncodedPart {
         let mut reader = table.reader(rest);
         let reads = if keep_reads { reader.reads() } else { reader.skim(|reader| reader.reads()) };
         let changes = Changes { reads: reads?, writes: reader.writes()? };
-        let outline = |entry: Entry, logs: usize, left: usize| {
+        let outline = |entry: Entry, logs: usize, left: Left| {
             let revisions = match entry.kind {
                 EntryKind::Home { revisions, .. } => Some(revisions),
                 EntryKind::Guest => None,
             };
             let totals = Totals { logs: logs as u64, ..entry.totals() };
-            EntryOutline {
-                rank: entry.rank,
-                context: entry.context,
-                totals,
-                revisions,
-                start: packed.len() - left,
-            }
+            EntryOutline { rank: entry.rank, context: entry.context, totals, revisions, left }
         };
         let entries = reader.skim(|reader| reader.entries(outline, |entry| &mut entry.context))?;
         let dropped = reader.dropped()?;

@@ -121,11 +121,11 @@ impl Receipt {
 }
 
 impl<'a> LogView<'a> {
-    pub(crate) fn of(Log { address, topics, data }: &'a Log) -> Self {
+    pub fn of(Log { address, topics, data }: &'a Log) -> Self {
         Self { address: *address, topics, data }
     }
 
-    fn to_log(self) -> Log {
+    pub fn to_log(self) -> Log {
         Log { address: self.address, topics: self.topics.to_vec(), data: Bytes::copy_from_slice(self.data) }
     }
 }

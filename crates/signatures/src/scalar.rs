@@ -23,6 +23,22 @@ pub fn r_and_s(signature: &Signature) -> Option<(Fr, Fr)> {
     Some((nonzero(signature.r())?, nonzero(Some(signature.s()).filter(|s| *s <= ORDER >> 1)?)?))
 }
 
+/// Inverts each element that is not zero. Lehmer's algorithm is several times as quick as arkworks', which checks it.
+pub fn invert_all<F: PrimeField<BigInt = BigInt<4>>>(elements: &mut [F]) {
+    let mut product = F::ONE;
+    let nonzero = elements.iter_mut().filter(|element| !element.is_zero());
+    let earlier = |element: &F| {
+        let all = product * element;
+        std::mem::replace(&mut product, all)
+    };
+    let earlier = Vec::from_iter(nonzero.map(|element| &*element).map(earlier));
+    let inverse = word(product).inv_mod(U256::from_limbs(F::MODULUS.0)).and_then(element::<F>);
+    let mut inverse = inverse.filter(|inverse| product * inverse == F::ONE).expect("the modulus is prime");
+    for (element, earlier) in elements.iter_mut().filter(|it| !it.is_zero()).rev().zip(earlier.iter().rev()) {
+        (*element, inverse) = (inverse * earlier, inverse * *element);
+    }
+}
+
 pub fn of_hash(hash: B256) -> Fr {
     element(U256::from_be_bytes(hash.0).reduce_mod(ORDER)).expect("it is reduced")
 }

@@ -23,7 +23,7 @@ pub async fn apply_all(mut events: Events, mirror: Arc<Mirror>, sender: Arc<Send
                 let receipts = mirror
                     .pass(Arc::unwrap_or_clone(extract))
                     .map_err(|cause| Error::Frame { slot, cause })?;
-                sender.give(receipts, &origins.unwrap_or_default());
+                sender.give(receipts.into_iter().map(Into::into).collect(), &origins.unwrap_or_default());
             }
             event => {
                 event.check_rules()?;

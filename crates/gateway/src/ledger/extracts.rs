@@ -27,6 +27,7 @@ mod tests {
     use crate::{
         block::PlacedPart,
         fixtures::{Story, crossing, transaction},
+        receipt::HomeReceipt,
         render,
     };
     use flotilla_protocol::{Batch, Chain, EntryKind, FrameHeader, Grouped, Origins, Position};
@@ -94,11 +95,14 @@ mod tests {
                         .copied()
                         .eq(expected.iter().flat_map(|it| it.hash().first_chunk().copied()))
                 );
-                let mut placed = ledger.pass(Extract::decode(&extract.encode()).unwrap()).unwrap();
+                let placed = ledger.pass(Extract::decode(&extract.encode()).unwrap()).unwrap();
                 assert_eq!(placed.len(), ranks.len());
-                for (entry, rank) in placed.iter_mut().zip(ranks) {
-                    entry.restore_raw(&transaction(first + *rank as u64).raw);
-                    assert_eq!(render::receipt(entry), render::receipt(&expected[*rank]));
+                for (entry, rank) in placed.into_iter().zip(ranks) {
+                    let entry = HomeReceipt::from(entry).with_raw(transaction(first + *rank as u64).raw);
+                    assert_eq!(
+                        render::enclosed_receipt(entry.view(), &[], ""),
+                        render::receipt(&expected[*rank])
+                    );
                     assert!(ledger.holds(entry.block()));
                 }
             }

@@ -135,7 +135,10 @@ impl ReceiptFilter {
 fn listed_in(part: &BlockPart) -> (Arc<[Listed]>, usize) {
     let part = PlacedPart::decode(part.block, &part.stored);
     let listed = part.iter().flat_map(PlacedPart::listed).flatten();
-    let listed = Arc::from_iter(listed.map(|it| Listed { to: render::recipient(&it), transaction: it }));
+    let listed = Arc::from_iter(listed.map(|transaction| {
+        let to = transaction.receipt().way.recipient();
+        Listed { to, transaction }
+    }));
     let bytes = size_of_val(&*listed) + listed.iter().map(|it| it.transaction.bytes()).sum::<usize>();
     (listed, size_of::<Listed>() + bytes)
 }

@@ -13,9 +13,9 @@ use crate::{
     block::Placed,
     error::RpcError,
     limits,
-    message::{Call, Message, error_reply, reply},
+    message::{Call, Message, error_reply, receipt_reply, reply},
     mirror::Seen,
-    render::{self, Json},
+    render::Json,
     send::{self, Inbox, Outcome, Pass, Terms, Waiter},
 };
 use alloy_primitives::Bytes;
@@ -222,11 +222,17 @@ impl<'a> SendBatches<'a> {
         let Client { api, connection, .. } = self.client;
         if let Outcome::Executed(entry, origin) = &outcome
             && (*origin == send::Origin::Here || asked.method == Method::Resend)
-            && render::receipt_bytes(entry) <= SHORT_BYTES
+            && entry.view().bytes() <= SHORT_BYTES
             && api.mirror.fence.has_lease()
             && let Some(pass) = api.mirror.fence.pass(entry.block(), asked.fence)
         {
-            return self.answered.push_back(request.answer(api, Ok((render::receipt(entry), pass))));
+            let (weight, text) = (request.weight, receipt_reply(&request.id, entry));
+            return self.answered.push_back(Answered {
+                weight,
+                text,
+                pass: Some(pass),
+                is_overloaded: false,
+            });
         }
         self.hand_on(
             request,

@@ -298,10 +298,10 @@ impl Api {
         is_repeat: bool,
     ) -> impl Future<Output = Result<(Placed, Origin), Failure>> + use<'a> {
         match outcome {
-            Outcome::Executed(entry, origin) => ready(Ok((*entry, origin))).right_future(),
-            Outcome::ExecutedEarlier(entry, origin) => {
-                Box::pin(self.confirm(connection, *entry)).map_ok(move |entry| (entry, origin)).left_future()
-            }
+            Outcome::Executed(entry, origin) => ready(Ok(((*entry).into(), origin))).right_future(),
+            Outcome::ExecutedEarlier(entry, origin) => Box::pin(self.confirm(connection, (*entry).into()))
+                .map_ok(move |entry| (entry, origin))
+                .left_future(),
             failed => ready(Err(Failure::of(failed, is_repeat).expect("it has not executed"))).right_future(),
         }
     }

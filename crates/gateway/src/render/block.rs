@@ -28,7 +28,7 @@ pub fn block<E: From<DecodeError>>(
         let before = transactions.bytes();
         // A busy block fills its bloom within the first few thousand logs.
         if bloom != Bloom::repeat_byte(0xff) {
-            accrue(&mut bloom, &transaction.entry().logs);
+            accrue(&mut bloom, transaction.entry().logs.iter().map(flotilla_protocol::LogView::of));
         }
         match contents {
             Contents::HeaderOnly => {}

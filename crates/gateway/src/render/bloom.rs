@@ -2,7 +2,7 @@
 //! contracts, their events, and the pools and routers that those name.
 
 use alloy_primitives::{B256, Bloom, keccak256};
-use flotilla_protocol::Log;
+use flotilla_protocol::LogView;
 use std::cell::RefCell;
 
 const CELLS: usize = 1 << 10;
@@ -12,7 +12,7 @@ thread_local! {
     static TOPICS: RefCell<Recent<32>> = RefCell::new(Recent::new());
 }
 
-pub(super) fn accrue(bloom: &mut Bloom, logs: &[Log]) {
+pub(super) fn accrue<'a>(bloom: &mut Bloom, logs: impl Iterator<Item = LogView<'a>>) {
     for log in logs {
         ADDRESSES.with_borrow_mut(|recent| bloom.m3_2048_hashed(recent.hash(&log.address.0.0)));
         TOPICS.with_borrow_mut(|recent| {
@@ -48,10 +48,10 @@ mod tests {
         for first in [0, 1, 1, 2, 0, 1] {
             let (address, topic) =
                 (Address::right_padding_from(&[first]), B256::right_padding_from(&[first]));
-            let log = Log { address, topics: vec![topic, address.into_word()], data: Default::default() };
+            let log = LogView { address, topics: &[topic, address.into_word()], data: &[] };
             let (mut bloom, mut expected) = (Bloom::ZERO, Bloom::ZERO);
-            expected.accrue_raw_log(log.address, &log.topics);
-            accrue(&mut bloom, &[log]);
+            expected.accrue_raw_log(log.address, log.topics);
+            accrue(&mut bloom, [log].into_iter());
             assert_eq!(bloom, expected);
         }
     }

@@ -9,8 +9,10 @@ mod tests;
 mod transaction;
 
 pub use block::{Contents, block};
-pub use receipt::{dropped, executed_log, executed_receipt, log, receipt, receipt_bytes, revised};
-pub use transaction::{placed_transaction, recipient, signed_transaction};
+pub use receipt::{
+    dropped, enclosed_receipt, executed_log, executed_receipt, log, receipt, receipt_bytes, revised,
+};
+pub use transaction::{placed_transaction, signed_transaction};
 
 use alloy_primitives::{FixedBytes, hex};
 use serde::Serialize;

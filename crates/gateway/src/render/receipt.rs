@@ -1,76 +1,104 @@
 //! Receipts and logs.
 
-use super::{Json, bloom::accrue, transaction::guest_call};
-use crate::block::{LogPlace, Placed, TxPlace};
-use alloy_consensus::{Transaction as _, TxType};
+use super::{Json, bloom::accrue};
+use crate::{
+    block::{LogPlace, Placed, TxPlace},
+    receipt::{Head, ReceiptView, Way},
+};
+use alloy_consensus::TxType;
 use alloy_primitives::{Bloom, Keccak256, TxHash};
 use flotilla_probe::{Step, step};
-use flotilla_protocol::{Chain, ChainIds, Log, SYSTEM_ADDRESS};
+use flotilla_protocol::{Chain, ChainIds, Log, LogView, SYSTEM_ADDRESS, read_kept_output};
+
+impl<'a, Logs: Iterator<Item = LogView<'a>> + Clone> ReceiptView<'a, Logs> {
+    /// About the length of its text.
+    pub fn bytes(&self) -> usize {
+        let log = |log: LogView| 400 + 70 * log.topics.len() + 2 * log.data.len();
+        let reason = self.revert_data().map_or(0, |(start, _)| 64 + 2 * start.len());
+        1280 + reason + self.logs.clone().map(log).sum::<usize>()
+    }
+
+    /// If it failed with revert data: as much of that as its home chain keeps, and the length of the whole.
+    pub fn revert_data(&self) -> Option<(&'a [u8], u64)> {
+        let has_reverted = !self.head.context.success && !self.output.is_empty();
+        has_reverted.then(|| read_kept_output(self.head.block.rules, self.output))
+    }
+
+    /// All but the closing brace.
+    fn write(self, json: &mut Json, removed: bool) {
+        let Head { block, frame, rank, before, context, gas_used, revisions } = self.head;
+        json.number(r#"{"status":"#, context.success);
+        let start = json.last.len();
+        position(json, &TxPlace { block, hash: context.hash, index: before.listed });
+        let position = start..json.last.len();
+        match self.way {
+            Way::Signed { tx_type, nonce, to } => json
+                .number(r#","type":"#, tx_type)
+                .fixed(r#","from":"#, &context.signer.0)
+                .data_or_null(r#","to":"#, to.to())
+                .data_or_null(r#","contractAddress":"#, to.is_create().then(|| context.signer.create(nonce)))
+                .number(r#","revisions":"#, revisions),
+            Way::Guest(to) => json
+                .number(r#","type":"#, TxType::Eip1559 as u8)
+                .fixed(r#","from":"#, &SYSTEM_ADDRESS.0)
+                .fixed(r#","to":"#, &to.0)
+                .text(r#","contractAddress":null"#)
+                .number(r#","homeChainId":"#, context.home.id(block.ids))
+                .fixed(r#","signer":"#, &context.signer.0),
+        };
+        if let Some((start, length)) = self.revert_data() {
+            json.data(r#","revertReason":"#, start);
+            if length > start.len() as u64 {
+                json.number(r#","revertReasonLength":"#, length);
+            }
+        }
+        let mut bloom = Bloom::ZERO;
+        accrue(&mut bloom, self.logs.clone());
+        json.number(r#","gasUsed":"#, gas_used)
+            .number(r#","cumulativeGasUsed":"#, before.gas_used.saturating_add(gas_used))
+            .number(r#","effectiveGasPrice":"#, context.gas_price)
+            .number(r#","branch":"#, block.branch)
+            .number(r#","frame":"#, frame)
+            .number(r#","rank":"#, rank)
+            .fixed(r#","logsBloom":"#, &bloom.0)
+            .text(r#","logs":["#);
+        for (nth, log) in (0..).zip(self.logs) {
+            start_log(json.next_item(), log).last.extend_from_within(position.clone());
+            end_log(json, block.timestamp, before.logs.saturating_add(nth), removed);
+        }
+        json.text("]");
+    }
+}
 
 /// About the length of its receipt.
 pub fn receipt_bytes(transaction: &Placed) -> usize {
-    let log = |log: &Log| 400 + 70 * log.topics.len() + 2 * log.data.len();
-    let reason = transaction.revert_data().map_or(0, |(start, _)| 64 + 2 * start.len());
-    1280 + reason + transaction.entry().logs.iter().map(log).sum::<usize>()
+    transaction.receipt().bytes()
 }
 
 pub fn receipt(transaction: &Placed) -> Json {
-    step(Step::Shown(transaction.probed()));
-    let mut json = unclosed_receipt(transaction, false);
-    json.text("}");
+    enclosed_receipt(transaction.receipt(), &[], "")
+}
+
+/// With `start` before it and `end` after it.
+pub fn enclosed_receipt<'a>(
+    receipt: ReceiptView<'a, impl Iterator<Item = LogView<'a>> + Clone>,
+    start: &[&str],
+    end: &str,
+) -> Json {
+    step(Step::Shown(receipt.head.probed()));
+    let mut json = Json::with_capacity(receipt.bytes() + start.iter().map(|text| text.len()).sum::<usize>());
+    start.iter().for_each(|text| _ = json.text(text));
+    receipt.write(&mut json, false);
+    json.text("}").text(end);
     json
 }
 
 /// A receipt with its chain. `removed` says that a reorg revoked it.
 pub fn executed_receipt(transaction: &Placed, removed: bool) -> Json {
-    let (mut json, block) = (unclosed_receipt(transaction, removed), transaction.block());
+    let (receipt, block) = (transaction.receipt(), transaction.block());
+    let mut json = Json::with_capacity(receipt.bytes());
+    receipt.write(&mut json, removed);
     json.number(r#","chainId":"#, block.chain.id(block.ids)).text(ending(removed));
-    json
-}
-
-fn unclosed_receipt(transaction: &Placed, removed: bool) -> Json {
-    let entry = transaction.entry();
-    let (context, gas_used) = (&entry.context, entry.totals().gas_used);
-    let mut json = Json::with_capacity(receipt_bytes(transaction));
-    json.number(r#"{"status":"#, context.success);
-    position(&mut json, &transaction.place());
-    match transaction.envelope() {
-        Some(envelope) => {
-            let created = envelope.is_create().then(|| context.signer.create(envelope.nonce()));
-            json.number(r#","type":"#, envelope.tx_type() as u8)
-                .fixed(r#","from":"#, &context.signer.0)
-                .data_or_null(r#","to":"#, envelope.to())
-                .data_or_null(r#","contractAddress":"#, created)
-                .number(r#","revisions":"#, transaction.revisions().unwrap_or_default())
-        }
-        None => json
-            .number(r#","type":"#, TxType::Eip1559 as u8)
-            .fixed(r#","from":"#, &SYSTEM_ADDRESS.0)
-            .fixed(r#","to":"#, &guest_call(transaction).0.0)
-            .text(r#","contractAddress":null"#)
-            .number(r#","homeChainId":"#, context.home.id(transaction.block().ids))
-            .fixed(r#","signer":"#, &context.signer.0),
-    };
-    if let Some((start, length)) = transaction.revert_data() {
-        json.data(r#","revertReason":"#, start);
-        if length > start.len() as u64 {
-            json.number(r#","revertReasonLength":"#, length);
-        }
-    }
-    let mut bloom = Bloom::ZERO;
-    accrue(&mut bloom, &entry.logs);
-    json.number(r#","gasUsed":"#, gas_used)
-        .number(r#","cumulativeGasUsed":"#, transaction.before.gas_used.saturating_add(gas_used))
-        .number(r#","effectiveGasPrice":"#, context.gas_price)
-        .number(r#","branch":"#, transaction.block().branch)
-        .number(r#","frame":"#, transaction.frame())
-        .number(r#","rank":"#, entry.rank)
-        .fixed(r#","logsBloom":"#, &bloom.0)
-        .text(r#","logs":["#);
-    for (place, log) in transaction.logs() {
-        write_log(json.next_item(), &place, log, removed);
-    }
-    json.text("]");
     json
 }
 
@@ -106,7 +134,8 @@ pub fn dropped(chain: Chain, hash: &TxHash, ids: ChainIds) -> Json {
 /// `removed` says that a reorg abandoned its block.
 pub fn log(place: &LogPlace, log: &Log, removed: bool) -> Json {
     let mut json = Json::with_capacity(768);
-    write_log(&mut json, place, log, removed);
+    position(start_log(&mut json, LogView::of(log)), &place.transaction);
+    end_log(&mut json, place.transaction.block.timestamp, place.index, removed);
     json
 }
 
@@ -122,16 +151,17 @@ pub fn executed_log(place: &LogPlace, log: &Log, (frame, rank): (u32, u32), remo
     json
 }
 
-fn write_log(json: &mut Json, place: &LogPlace, log: &Log, removed: bool) {
+/// Its transaction's position comes next.
+fn start_log<'a>(json: &'a mut Json, log: LogView) -> &'a mut Json {
     json.fixed(r#"{"address":"#, &log.address.0).text(r#","topics":["#);
-    for topic in &log.topics {
+    for topic in log.topics {
         json.next_item().fixed("", topic);
     }
-    json.data(r#"],"data":"#, &log.data);
-    position(json, &place.transaction);
-    json.number(r#","blockTimestamp":"#, place.transaction.block.timestamp)
-        .number(r#","logIndex":"#, place.index)
-        .text(ending(removed));
+    json.data(r#"],"data":"#, log.data)
+}
+
+fn end_log(json: &mut Json, timestamp: u64, index: u64, removed: bool) {
+    json.number(r#","blockTimestamp":"#, timestamp).number(r#","logIndex":"#, index).text(ending(removed));
 }
 
 fn ending(removed: bool) -> &'static str {

@@ -3,7 +3,7 @@
 use super::Json;
 use crate::block::Placed;
 use alloy_consensus::{Signed, TxEip1559, TxEnvelope, transaction::Recovered};
-use alloy_primitives::{Address, Bytes, Signature, U64, U256};
+use alloy_primitives::{Address, Signature, U64, U256};
 use alloy_rpc_types_eth::Transaction;
 use flotilla_protocol::SYSTEM_ADDRESS;
 use serde_json::{Value, json};
@@ -29,7 +29,7 @@ pub fn placed_transaction(transaction: &Placed) -> Value {
     if let Some(envelope) = transaction.envelope() {
         return json!(place(envelope, context.signer));
     }
-    let (to, input) = guest_call(transaction);
+    let (to, input) = transaction.guest_call();
     let (chain_id, max_fee_per_gas) = (block.chain.id(block.ids), context.gas_price);
     let call = TxEip1559 { chain_id, to: to.into(), input, max_fee_per_gas, ..Default::default() };
     let unsigned = Signed::new_unchecked(call, Signature::new(U256::ZERO, U256::ZERO, false), context.hash);
@@ -48,17 +48,4 @@ fn unplaced(envelope: TxEnvelope, from: Address) -> Transaction {
         transaction_index: None,
         effective_gas_price: None,
     }
-}
-
-/// The `to` of its receipt. A creation has none.
-pub fn recipient(transaction: &Placed) -> Option<Address> {
-    transaction
-        .envelope()
-        .map_or_else(|| Some(guest_call(transaction).0), |it| alloy_consensus::Transaction::to(&it))
-}
-
-/// The target and input of the first call that entered this chain.
-pub(super) fn guest_call(transaction: &Placed) -> (Address, Bytes) {
-    let first = transaction.entry().calls.iter().find(|call| call.to_chain == transaction.block().chain);
-    first.map_or((SYSTEM_ADDRESS, Bytes::new()), |call| (call.request.to, call.request.input.clone()))
 }

@@ -113,9 +113,10 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
         // A few compressed bytes can be a long request, and what a round reads is counted only after it.
         let most = limits::SOCKET_BYTES.min(load + limits::REQUEST_BYTES);
         let allowance = intake.allowance(cx, client.has_sent());
-        // Once a send has gone the other way, those after it must not pass it.
-        let (read_at, mut may_batch) = (tokio::time::Instant::now(), true);
+        // Once a send has gone the other way, the next batch must not pass it, and so is left to the next round.
+        let (read_at, mut has_unbatched, mut is_cut_short) = (tokio::time::Instant::now(), false, false);
         while read < allowance
+            && !is_cut_short
             && is_within_share
             && load < most
             && !wire.backlog.is_full()
@@ -124,16 +125,20 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
             read += 1;
             load += weight(&request);
             let polling = Polling::of(&request);
-            if polling == Polling::Pausable && may_batch {
-                may_batch = sends.gather(&request, weight(&request));
-                if may_batch {
+            if polling == Polling::Pausable {
+                if sends.gather(&request, weight(&request)) {
+                    is_cut_short = has_unbatched;
                     continue;
                 }
+                sends.submit(read_at);
+                has_unbatched = true;
             }
             let running = if polling == Polling::Pausable { &mut pausable } else { &mut reads };
             running.push(unconstrained(respond(client, request, polling)));
         }
-        sends.submit(read_at);
+        if !is_cut_short {
+            sends.submit(read_at);
+        }
         for source in [Source::Reads, Source::Sends, Source::Pausable] {
             let most = finished + 2 * BURST;
             while finished < most
@@ -163,8 +168,9 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
             finished += pushed.len();
             pushed.into_iter().for_each(|push| wire.push(push));
         }
+        wire.expects_replies = load > 0;
         let written = wire.write(cx)?;
-        let may_rest = has_refused && read < allowance && finished < 2 * BURST;
+        let may_rest = has_refused && !is_cut_short && read < allowance && finished < 2 * BURST;
         if read + finished + written > 0 { Poll::Ready(Ok(may_rest)) } else { Poll::Pending }
     };
     let mut turn_began = Instant::now();

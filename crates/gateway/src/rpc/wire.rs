@@ -41,6 +41,8 @@ const READ_BUFFER_BYTES: usize = 16 << 10;
 const FRAGMENT_BYTES: usize = 128 << 10;
 /// The library's buffers may grow by this much and be kept, as part of what any connection takes.
 const KEPT_BYTES: usize = 8 << 10;
+/// While replies are expected and memory is plentiful, they may keep this much more. Each frame's receipts would regrow them.
+const BUSY_BYTES: usize = 5 * FRAGMENT_BYTES;
 /// The library queues a pong for every ping. After this many, reading waits until they are written.
 const UNWRITTEN_PONGS: usize = 64;
 
@@ -66,6 +68,8 @@ pub struct Wire {
     pub backlog: Backlog<(Out, bool)>,
     /// How many of those there are. The rest wait in their subscriptions.
     pub pushed: usize,
+    /// Calls are running, so its buffers will soon be needed again.
+    pub expects_replies: bool,
     /// Pings read since the library was last known to have nothing to write.
     pongs: usize,
     pings: Interval,
@@ -125,6 +129,7 @@ impl Wire {
             is_drained: false,
             backlog: Backlog::new(),
             pushed: 0,
+            expects_replies: false,
             pongs: 0,
             pings,
             quiet: 0,
@@ -225,9 +230,11 @@ impl Wire {
 
     /// The library's buffers never shrink, so it is made anew at a moment when it holds nothing of any message.
     fn free_buffers(&mut self, cx: &mut Context) {
-        let Self { writer, is_drained, .. } = self;
+        let Self { writer, is_drained, buffers, .. } = self;
+        let kept =
+            if self.expects_replies && buffers.connection.is_memory_plentiful() { BUSY_BYTES } else { 0 };
         let is_empty = *is_drained && writer.socket.get_ref().is_between_messages();
-        if is_empty && !writer.is_closing && writer.grown_bytes() > 0 {
+        if is_empty && !writer.is_closing && writer.grown_bytes() > kept {
             let mut stream =
                 std::mem::replace(writer.socket.get_mut(), Inflow::new(Box::new(tokio::io::empty()), false));
             stream.forget_room();

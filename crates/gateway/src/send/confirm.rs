@@ -5,7 +5,7 @@
 //! frame usually shows that. Otherwise the log is asked.
 
 use super::outcome::{Origin, Outcome, Waiters};
-use crate::{block::Placed, limits};
+use crate::{limits, receipt::HomeReceipt};
 use flotilla_log::Confirmed;
 use flotilla_probe::{Bug, is_planted};
 use flotilla_protocol::Branch;
@@ -20,7 +20,7 @@ use tokio::{
 const FRESH_PUSH: Duration = Duration::from_millis(100);
 
 /// One frame's receipts, each with the requests that wait for it.
-type Receipts = Vec<((Waiters, Origin), Placed)>;
+type Receipts = Vec<((Waiters, Origin), HomeReceipt)>;
 
 #[derive(Default)]
 pub struct Unconfirmed {
@@ -35,7 +35,7 @@ impl Unconfirmed {
             waiters.tell(Outcome::Executed(receipt.into(), origin));
         }
         if let Some(Confirmed { branch, as_of }) = confirmed.filter(|it| it.as_of.elapsed() <= FRESH_PUSH) {
-            let stands = |((waiters, _), receipt): &mut ((Waiters, Origin), Placed)| {
+            let stands = |((waiters, _), receipt): &mut ((Waiters, Origin), HomeReceipt)| {
                 waiters.newest < Some(as_of) && receipt.block().branch == branch
             };
             for ((waiters, origin), receipt) in receipts.extract_if(.., stands) {
@@ -90,7 +90,7 @@ mod tests {
         let parts = Story::new(0).execute(vec![crossing(0, true)]);
         let is_confirmed = async |branch, after_ms, age| {
             let (mut waiters, receipt) =
-                (Waiters::default(), PlacedPart::receipts(&parts, |_| true).remove(0));
+                (Waiters::default(), PlacedPart::home_receipts(&parts, |_| true).remove(0));
             let (mut outcome, as_of) = (waiters.add(), Instant::now() + Duration::from_millis(after_ms));
             tokio::time::sleep_until(as_of + age).await;
             Unconfirmed::default()
@@ -115,7 +115,7 @@ mod tests {
         let mut execute = |nonce| {
             let parts = story.execute(vec![crossing(nonce, true)]);
             let (mut waiters, receipt) =
-                (Waiters::default(), PlacedPart::receipts(&parts, |_| true).remove(0));
+                (Waiters::default(), PlacedPart::home_receipts(&parts, |_| true).remove(0));
             let outcome = waiters.add();
             unconfirmed.add(vec![((waiters, Origin::Here), receipt)], None);
             outcome

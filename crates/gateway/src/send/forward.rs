@@ -145,7 +145,7 @@ impl Sender {
     async fn look_up(&self, home: Chain, hash: TxHash) -> Option<Outcome> {
         match self.find(home, hash).await {
             Ok(found) => found.map(|transaction| {
-                Outcome::ExecutedEarlier(transaction.into(), self.pending().origin(&hash, None))
+                Outcome::ExecutedEarlier(Box::new(transaction.into()), self.pending().origin(&hash, None))
             }),
             Err(error) => Some(Outcome::Unknown(format!("the history is {error}"))),
         }

@@ -31,13 +31,9 @@ pub use pending::Nonce;
 pub use screen::Shed;
 
 use crate::{
-    block::{Placed, PlacedPart},
-    error::RpcError,
-    limits,
-    mirror::Mirror,
-    upstream::Upstream,
+    block::PlacedPart, error::RpcError, limits, mirror::Mirror, receipt::HomeReceipt, upstream::Upstream,
 };
-use alloy_primitives::{Bytes, TxHash, map::B256Set};
+use alloy_primitives::{Bytes, TxHash};
 use confirm::Unconfirmed;
 use flotilla_lanes::{Recent, Tuning};
 use flotilla_log::{Confirmed, LogClient, Status};
@@ -219,21 +215,22 @@ impl Sender {
     pub fn executed(&self, parts: &[PlacedPart], origins: &Origins) {
         let entries = parts.iter().flat_map(|part| &part.outline.entries);
         let hashes = entries.filter(|entry| entry.totals.home > 0).map(|entry| entry.context.hash);
-        let awaited: B256Set = {
+        let mut awaited = {
             let pending = self.pending();
-            hashes.clone().filter(|hash| pending.home_of(hash).is_some()).collect()
+            Vec::from_iter(hashes.clone().map(|hash| pending.home_of(&hash).is_some())).into_iter()
         };
-        self.give(PlacedPart::receipts(parts, |hash| awaited.contains(hash)), origins);
+        self.give(PlacedPart::home_receipts(parts, |_| awaited.next() == Some(true)), origins);
         self.note_passed(hashes.filter_map(|hash| hash.first_chunk().copied()));
     }
 
     /// The same, given the entries that this gateway may be waiting for.
-    pub fn give(&self, receipts: Vec<Placed>, origins: &Origins) {
+    pub fn give(&self, receipts: Vec<HomeReceipt>, origins: &Origins) {
         self.silent_sweeps.store(0, Relaxed);
         let (mut pending, now) = (self.pending(), Instant::now());
-        let end = |mut receipt: Placed| {
-            receipt.restore_raw(pending.raw(&receipt.hash())?);
-            Some((pending.executed(&receipt.hash(), origins.of(receipt.entry().rank), now), receipt))
+        let end = |receipt: HomeReceipt| {
+            let raw = pending.raw(&receipt.hash())?.clone();
+            let receipt = receipt.with_raw(raw);
+            Some((pending.executed(&receipt.hash(), origins.of(receipt.rank()), now), receipt))
         };
         let ended = receipts.into_iter().filter_map(end).collect();
         drop(pending);

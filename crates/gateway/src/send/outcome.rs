@@ -1,7 +1,7 @@
 //! How a send ends.
 
 use super::Inbox;
-use crate::block::Placed;
+use crate::receipt::HomeReceipt;
 use flotilla_probe::{Step, step};
 use flotilla_protocol::Refusal;
 use smallvec::SmallVec;
@@ -9,10 +9,10 @@ use tokio::sync::oneshot;
 
 #[derive(Clone, Debug)]
 pub enum Outcome {
-    /// It is in a committed frame, on the branch that the log has just named. Its calls may be left out.
-    Executed(Box<Placed>, Origin),
+    /// It is in a committed frame, on the branch that the log has just named.
+    Executed(Box<HomeReceipt>, Origin),
     /// It is in a committed frame, which a reorg may have revoked.
-    ExecutedEarlier(Box<Placed>, Origin),
+    ExecutedEarlier(Box<HomeReceipt>, Origin),
     /// This send has had no effect, and will have none. Another copy may have.
     Refused(Refusal),
     /// It was refused, but may have executed before that, in frames that the follower skipped.

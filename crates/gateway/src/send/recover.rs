@@ -6,6 +6,9 @@
 //! Such a thread can wait long for a core, so it must never hold the pending lock, which every refusal needs.
 //! Ordinary tasks carry chunks to the threads and back, and another is started for each chunk that piles up. So sends
 //! gather only while a chunk is being recovered.
+//!
+//! A few signatures take less time than the way to a thread and back, so the task recovers those itself. It first lets
+//! every socket that is ready be read. The fuller the gateway is, the more that brings, and then the threads get it.
 
 use super::{
     Sender,
@@ -23,6 +26,9 @@ use tokio::runtime::{Builder, Handle, Runtime};
 const CHUNK: usize = 64;
 /// So that a thread has work while the tasks that feed it wait for their turn.
 const CHUNKS_PER_THREAD: usize = 4;
+/// The most that a task recovers itself, in sends and in their bytes.
+const FEW: usize = 16;
+const FEW_BYTES: usize = 32 << 10;
 const NICENESS: i32 = 8;
 /// The authorizations of each kind that are always recovered in a transaction. Nobody has paid for that yet.
 const MOST_AUTHORITIES: usize = 8;
@@ -89,10 +95,23 @@ impl Recoverer {
     pub fn start(self) {
         let alarm = self.0.node.net.alarm.clone();
         tokio::spawn(alarm.guard(async move {
-            while let Some(chunk) = self.take() {
-                let spare = self.0.recovery.spare.clone();
-                let recovered = self.0.recovery.handle.spawn_blocking(move || recover(chunk, &spare)).await;
-                self.hand_in(recovered.expect("recovery does not panic, and its threads never stop"));
+            let (Threads { handle, spare, .. }, mut has_waited) = (&self.0.recovery, false);
+            loop {
+                if !has_waited {
+                    tokio::task::yield_now().await;
+                }
+                let Some(chunk) = self.take() else { return };
+                has_waited = !is_quick(&chunk);
+                let recovered = if has_waited {
+                    let spare = spare.clone();
+                    let recovered = handle.spawn_blocking(move || recover(chunk, &spare)).await;
+                    recovered.expect("recovery does not panic, and its threads never stop")
+                } else {
+                    recover(chunk, spare)
+                };
+                if !self.hand_in(recovered) {
+                    return;
+                }
             }
         }));
     }
@@ -105,15 +124,25 @@ impl Recoverer {
         (!chunk.is_empty()).then_some(chunk)
     }
 
-    fn hand_in(&self, signers: Vec<Recovered>) {
+    /// False if nothing waits, and then this task is no longer counted.
+    fn hand_in(&self, signers: Vec<Recovered>) -> bool {
         let mut pending = self.0.pending();
         for (hash, signer, authorizations) in signers {
             pending.note_authorizations(&hash, authorizations);
             pending.recovered(hash, signer);
         }
+        let has_more = pending.unrecovered() > 0;
+        pending.recoverers -= usize::from(!has_more);
         drop(pending);
         self.0.queued.notify_one();
+        has_more
     }
+}
+
+fn is_quick(chunk: &[Transaction]) -> bool {
+    chunk.len() <= FEW
+        && chunk.iter().map(|it| it.raw.len()).sum::<usize>() <= FEW_BYTES
+        && chunk.iter().all(|it| it.envelope.authorization_list().is_none())
 }
 
 fn recover(chunk: Vec<Transaction>, spare: &Spare) -> Vec<Recovered> {

@@ -20,16 +20,25 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-/// A zstd frame with one raw block, as in RFC 8878.
-fn uncompressed(packed: &[u8]) -> Vec<u8> {
+/// Gives `with` the pieces that come before so many bytes in a zstd frame with one raw block, as in RFC 8878.
+fn raw_header<T>(bytes: usize, with: impl FnOnce([&[u8]; 3]) -> T) -> T {
     const MAGIC: [u8; 4] = 0xfd2f_b528_u32.to_le_bytes();
     // It has a single segment, and its size takes one byte or two.
-    let size = match packed.len().checked_sub(256) {
-        None => &[0x20, packed.len() as u8][..],
+    let size = match bytes.checked_sub(256) {
+        None => &[0x20, bytes as u8][..],
         Some(more) => &[0x60, more as u8, (more >> 8) as u8],
     };
-    let last_block = ((packed.len() as u32) << 3 | 1).to_le_bytes();
-    [&[PART_VERSION][..], &MAGIC, size, &last_block[..3], packed].concat()
+    with([&MAGIC, size, &((bytes as u32) << 3 | 1).to_le_bytes()[..3]])
+}
+
+fn uncompressed(packed: &[u8]) -> Vec<u8> {
+    raw_header(packed.len(), |[magic, size, block]| [&[PART_VERSION], magic, size, block, packed].concat())
+}
+
+/// The contents of a frame that [`uncompressed`] made. Most parts are such, and zstd takes longer to start than to copy them.
+fn raw_contents(frame: &[u8], bytes: usize) -> Option<&[u8]> {
+    let rest = raw_header(bytes, |header| header.into_iter().try_fold(frame, <[u8]>::strip_prefix))?;
+    (rest.len() == bytes && bytes < LEAST_COMPRESSED).then_some(rest)
 }
 
 pub(crate) fn compress(packed: &[u8]) -> Vec<u8> {
@@ -56,6 +65,9 @@ pub(crate) fn decompress(stored: &[u8]) -> Result<Vec<u8>, DecodeError> {
     };
     let size = content_size(compressed)?;
     meter::count(Work::DecodedBytes, size);
+    if let Some(packed) = raw_contents(compressed, size) {
+        return Ok(packed.into());
+    }
     DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(compressed, size)).map_err(DecodeError::malformed)
 }
 
@@ -77,6 +89,7 @@ mod tests {
             let stored = compress(&packed);
             assert_eq!(decompress(&stored).unwrap(), packed);
             assert_eq!(zstd::decode_all(&stored[1..]).unwrap(), packed);
+            assert_eq!(raw_contents(&stored[1..], length).is_some(), length < LEAST_COMPRESSED);
             assert_eq!(stored.len() < length, length >= LEAST_COMPRESSED);
         }
     }

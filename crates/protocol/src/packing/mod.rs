@@ -25,7 +25,7 @@ mod words;
 mod writer;
 
 pub(crate) use envelope::{compress, decompress};
-pub(crate) use reader::{Reader, Table};
+pub(crate) use reader::{Left, Reader, Table};
 pub(crate) use source::{EntrySource, PartSource};
 
 use alloy_primitives::{B256, U256, b256};

@@ -2,8 +2,9 @@
 
 use super::*;
 use crate::{Chain, Charge, KeccakBatch, MAX_PART_BYTES, codec::DecodeError};
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, Bytes, FixedBytesSliceExt};
 use alloy_rlp::{Encodable, Header};
+use bytes::BufMut;
 
 /// Small, so that it costs nothing to pass up from every field.
 #[derive(Clone, Copy, Debug)]
@@ -66,6 +67,7 @@ impl Table {
             took_millis: 0,
             charge: None,
             has_stated_hash: false,
+            left: Left::default(),
         }
     }
 }
@@ -107,7 +109,7 @@ impl Slots {
             for [key, base] in slots.iter().map(|slot| slot.preimage.map(|place| &words[place as usize])) {
                 preimages.push(key.concat_const::<32, 64>(*base).as_slice());
             }
-            slots.iter().zip(preimages.finish()).for_each(|(slot, hash)| words[slot.place as usize] = hash);
+            preimages.finish_with(&mut |nth, hash| words[slots[nth].place as usize] = hash);
         }
     }
 }
@@ -124,6 +126,16 @@ pub(crate) struct Reader<'a, 'b> {
     pub charge: Option<Charge>,
     /// Whether an entry at home has stored its hash.
     pub has_stated_hash: bool,
+    /// Of the last entry.
+    pub(super) left: Left,
+}
+
+/// Where an entry and its fields begin, as the bytes that are left of the part. Only one at home has an output.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Left {
+    pub entry: u32,
+    pub output: u32,
+    pub logs: u32,
 }
 
 impl<'a, 'b> Reader<'a, 'b> {
@@ -233,6 +245,15 @@ impl<'a, 'b> Reader<'a, 'b> {
         let mut out = Vec::with_capacity(length);
         self.contents(length, &mut |piece| out.extend_from_slice(piece))?;
         Ok(out.into())
+    }
+
+    /// Appends bytes to `out`, with zeros to fill the last word, and returns their length.
+    pub(super) fn bytes_as_words(&mut self, out: &mut Vec<B256>) -> Read<usize> {
+        let (length, start) = (self.amount(1)?, out.len());
+        out.resize(start + length.div_ceil(32), B256::ZERO);
+        let mut room = out[start..].as_flattened_mut();
+        self.contents(length, &mut |piece| room.put_slice(piece))?;
+        Ok(length)
     }
 
     #[inline]

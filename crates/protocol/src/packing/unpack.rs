@@ -2,20 +2,26 @@
 
 use super::{
     HASHES_AT_ONCE, flag,
-    reader::{OUT_OF_RANGE, Read, Reader},
+    reader::{Left, OUT_OF_RANGE, Read, Reader},
 };
 use crate::{
     Account, Call, CallEffects, CallKind, CallOutcome, CallRequest, CallResponse, ChainSet, Changes, Charge,
-    Entry, EntryKind, HomeEntry, KeccakBatch, Key, Log, SignedEntry, StorageAccess, Totals, TxContext, Value,
+    Entry, EntryKind, HomeEntry, KeccakBatch, Key, Log, Results, SignedEntry, StorageAccess, Totals,
+    TxContext, Value,
     signed::{SenderEntry, has_authorizations, nonce_of},
 };
-use alloy_primitives::{Bytes, TxHash};
-use std::time::Duration;
+use alloy_primitives::{B256, Bytes, TxHash};
+use std::{cell::Cell, time::Duration};
 
 /// The flags of an entry whose hash is not stored.
 const HASH_LEFT_OUT: u8 = flag::HOME | flag::RLP | flag::HASHES;
 
-impl Reader<'_, '_> {
+thread_local! {
+    /// For the signed bytes of entries that are skimmed.
+    static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+impl<'b> Reader<'_, 'b> {
     pub fn changes(&mut self) -> Read<Changes> {
         Ok(Changes { reads: self.reads()?, writes: self.writes()? })
     }
@@ -58,32 +64,37 @@ impl Reader<'_, '_> {
         self.list(|reader| reader.word().copied())
     }
 
-    /// Reads all entries, and keeps what `item` makes of each, its number of logs and the bytes that were left
-    /// before it. The hashes that the part leaves out are then put in the items' contexts.
+    /// Reads all entries, and keeps what `item` makes of each, its number of logs and where it lies.
+    /// The hashes that the part leaves out are then put in the items' contexts.
     pub fn entries<T>(
         &mut self,
-        item: impl Fn(Entry, usize, usize) -> T,
+        item: impl Fn(Entry, usize, Left) -> T,
         context: impl Fn(&mut T) -> &mut TxContext,
     ) -> Read<Vec<T>> {
         let count = self.count()?;
         let (mut items, mut raw) = (Vec::with_capacity(count.min(1 << 12)), Vec::new());
-        let (mut unhashed, mut batch) = (Vec::new(), KeccakBatch::default());
+        if !self.keep {
+            raw = SCRATCH.take();
+        }
+        let (mut unhashed, mut waiting, mut batch) = ([0; HASHES_AT_ONCE], 0, KeccakBatch::default());
         for place in 0..count {
             let rest = self.rest;
             let (entry, log_count) = self.entry_up_to_calls(&mut raw, TxHash::ZERO)?;
             if rest[0] & HASH_LEFT_OUT == HASH_LEFT_OUT {
-                unhashed.push(place);
+                (unhashed[waiting], waiting) = (place, waiting + 1);
                 batch.push(match &entry.kind {
                     EntryKind::Home { raw: kept, .. } if self.keep => kept,
                     _ => &raw,
                 });
             }
-            items.push(item(Entry { calls: self.calls()?, ..entry }, log_count, rest.len()));
-            if unhashed.len() == HASHES_AT_ONCE || place + 1 == count {
-                for (place, hash) in unhashed.drain(..).zip(batch.finish()) {
-                    context(&mut items[place]).hash = hash;
-                }
+            items.push(item(Entry { calls: self.calls()?, ..entry }, log_count, self.left));
+            if waiting == HASHES_AT_ONCE || place + 1 == count {
+                batch.finish_with(&mut |nth, hash| context(&mut items[unhashed[nth]]).hash = hash);
+                waiting = 0;
             }
+        }
+        if !self.keep && raw.capacity() <= super::KEPT_BYTES {
+            SCRATCH.set(raw);
         }
         items.shrink_to_fit();
         Ok(items)
@@ -156,6 +167,7 @@ impl Reader<'_, '_> {
     /// Also returns its number of logs. `left_out` stands for the hash, if the part does not store that.
     /// Signed bytes that are not kept are left in `scratch`.
     pub fn entry_up_to_calls(&mut self, scratch: &mut Vec<u8>, left_out: TxHash) -> Read<(Entry, usize)> {
+        self.left = Left { entry: self.rest.len() as u32, ..Left::default() };
         let (flags, rank) = (self.byte()?, self.integer()?);
         let has = |flag| flags & flag != 0;
         let (mut kind, mut hash) = (EntryKind::Guest, None);
@@ -168,12 +180,9 @@ impl Reader<'_, '_> {
             } else {
                 self.bytes()?
             };
-            kind = EntryKind::Home {
-                raw,
-                gas_used: self.integer()?,
-                output: self.bytes()?,
-                revisions: self.integer()?,
-            };
+            let gas_used = self.integer()?;
+            self.left.output = self.rest.len() as u32;
+            kind = EntryKind::Home { raw, gas_used, output: self.bytes()?, revisions: self.integer()? };
             self.has_stated_hash |= hash.is_none();
             self.took_millis = if has(flag::TIMED) { self.integer()? } else { 0 };
             if has(flag::CHARGED) {
@@ -189,11 +198,28 @@ impl Reader<'_, '_> {
         };
         let gas_price = self.number()?.try_into().map_err(|_| OUT_OF_RANGE)?;
         let context = TxContext { hash, signer, home, declared, gas_price, success: has(flag::SUCCESS) };
+        self.left.logs = self.rest.len() as u32;
         let (log_count, logs) = self.counted_list(|reader| {
             let address = reader.address()?;
             Ok(Log { address, topics: reader.list(|reader| reader.word().copied())?, data: reader.bytes()? })
         })?;
         Ok((Entry { rank, context, kind, logs, calls: Vec::new() }, log_count))
+    }
+
+    /// Reads an entry's output, if the reader is at that, and its logs, which are at the start of `logs`.
+    pub fn results(&mut self, logs: &'b [u8], words: &mut Vec<B256>) -> Read<Results> {
+        words.clear();
+        let output_bytes = if self.rest.is_empty() { 0 } else { self.bytes_as_words(words)? };
+        self.rest = logs;
+        for _ in 0..self.count()? {
+            let (head, address, topics) = (words.len(), self.address()?, self.count()?);
+            words.push(B256::ZERO);
+            for _ in 0..topics {
+                words.push(*self.word()?);
+            }
+            words[head] = Results::head(address, topics, self.bytes_as_words(words)?);
+        }
+        Ok(Results::new(output_bytes, words))
     }
 
     pub fn calls(&mut self) -> Read<Vec<Call>> {

@@ -2,7 +2,7 @@
 //!
 //! [`field`] and [`point`] have the formulas, over any [`word::Word`]. They run on vectors here, and on intervals in
 //! the tests of `bounds`, which prove that no limb overflows. [`multiply`] uses only what those tests cover.
-//! Arithmetic modulo the group's order and the last inversion are arkworks'.
+//! Arithmetic modulo the group's order and the last division are arkworks'.
 //!
 //! | Step | Why two processes cannot share a wrong result |
 //! |---|---|
@@ -24,7 +24,7 @@ mod word;
 use crate::{Signed, scalar};
 use alloy_primitives::{B256, U256};
 use ark_ec::{CurveGroup, PrimeGroup};
-use ark_ff::batch_inversion;
+use ark_ff::Field;
 use ark_secp256k1::{Affine, Fq, Fr, Projective};
 use digits::{Halves, checked_halves};
 use multiply::{add, add_generator_multiples, load, multiples, store};
@@ -91,9 +91,13 @@ fn keys_in<V: Vector<N>, const N: usize>(any: V, batch: &[Signed]) -> Vec<Option
         );
         found.extend((0..group.len()).map(|lane| jacobian([x[lane], y[lane], z[lane]])));
     }
-    // A lane that met an exceptional addition has a Z of zero, and so comes out as the identity.
-    let mut keys = vec![None; batch.len()];
-    for (sum, key) in sums.iter().zip(Projective::normalize_batch(&found)) {
+    // A lane that met an exceptional addition has a Z of zero, and so comes out as (0, 0), which is no finite point.
+    let (mut keys, mut inverses) =
+        (vec![None; batch.len()], Vec::from_iter(found.iter().map(|point| point.z)));
+    scalar::invert_all(&mut inverses);
+    for ((sum, point), over_z) in sums.iter().zip(found).zip(inverses) {
+        let squared = over_z.square();
+        let key = Affine::new_unchecked(point.x * squared, point.y * squared * over_z);
         keys[sum.place] = Some(key).filter(scalar::is_finite_point);
     }
     keys
@@ -119,7 +123,7 @@ fn sums(batch: &[Signed], points: Vec<Option<Affine>>) -> Vec<Sum> {
         Some((r, (place, point?, s, scalar::of_hash(*hash))))
     });
     let (mut inverses, usable): (Vec<_>, Vec<_>) = usable.unzip();
-    batch_inversion(&mut inverses);
+    scalar::invert_all(&mut inverses);
     let sum = |((place, point, s, hash), over_r): ((_, _, Fr, Fr), Fr)| {
         let (of_point, of_generator) = (checked_halves(s * over_r)?, -hash * over_r - BLINDS.offset);
         Some(Sum { place, point, of_point, of_generator })

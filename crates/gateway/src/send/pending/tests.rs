@@ -152,7 +152,7 @@ fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
 
     let part = Story::new(0).execute(vec![crossing(0, true)]).remove(0);
     let (waiters, origin) = pending.executed(&hash(0), None, start);
-    waiters.tell(Outcome::Executed(part.find(&hash(0)).unwrap().unwrap().into(), origin));
+    waiters.tell(Outcome::Executed(Box::new(part.find(&hash(0)).unwrap().unwrap().into()), origin));
     pending.reroute(2);
 
     assert!(matches!(outcomes[0].try_recv(), Ok(Outcome::Executed(..))));
