@@ -115,3 +115,14 @@ test("every method in the manual refuses a surplus argument", async () => {
   assert.ok(named.size > 45);
   for (const method of named) assert.match((await failure(1, method, ...Array(9).fill(null), 1)).message, /too many arguments/, method);
 });
+
+test("a block of many logs gives each search its own, whatever was asked before", async () => {
+  // It logs each number from 1,100 down to 1 as a topic.
+  const data = "0x61044c5b805f5fa1600190038060035700";
+  const { blockHash, logs } = await rpc(1, "eth_sendRawTransactionSync", await (await newUser(1)).sign(0, { to: undefined, data, gas: 2_000_000n }));
+  assert.equal(logs.length, 1_100);
+  const search = (/** @type {number[]} */ ...numbers) => rpc(1, "eth_getLogs", { blockHash, topics: [numbers.map((number) => toHex(number, { size: 32 }))] });
+  assert.deepEqual(await search(1_101), []);
+  assert.deepEqual(await search(1_100), [logs[0]]);
+  assert.deepEqual(await search(0, 1), [logs[1_099]]);
+});

@@ -8,7 +8,7 @@ use super::{
     watch::{Items, Page},
 };
 use crate::{
-    block::{BlockRef, LogPlace, PlacedPart},
+    block::{Block, BlockRef, LogPlace, PlacedPart},
     error::RpcError,
     ledger::{BlockPart, Offset, Step},
     limits,
@@ -18,12 +18,16 @@ use alloy_primitives::B256;
 use alloy_rpc_types_eth::{Filter, FilterSet};
 use flotilla_protocol::{Branch, Chain, Log, codec::DecodeError};
 use flotilla_view::{SizedCache, sized_cache};
-use std::{hash::Hash, sync::Arc};
+use std::{hash::Hash, ops::RangeInclusive, sync::Arc};
 
 /// A page ends with the frame that takes it past this many logs, however few of them match.
 pub const PAGE_LOGS: usize = 1 << 17;
 /// A part with this many logs is summarized.
 const MANY_LOGS: usize = 1 << 10;
+/// So is a sealed block, unless it has too many to stay unpacked for the search that follows.
+pub const SUMMARIZED_BLOCK_LOGS: RangeInclusive<u64> = MANY_LOGS as u64..=2 * PAGE_LOGS as u64;
+/// In place of a [`BlockPart::nth`].
+const WHOLE_BLOCK: u32 = u32::MAX;
 
 /// By block hash and [`BlockPart::nth`]. Every feed of a chain reads the same parts at about the same time.
 pub struct PartLogs {
@@ -35,6 +39,21 @@ pub struct PartLogs {
 impl PartLogs {
     pub fn new(bytes: u64) -> Self {
         Self { logs: sized_cache(bytes), summaries: sized_cache(bytes) }
+    }
+
+    /// That of a sealed block, if it has been [made](Self::summarize).
+    pub fn summary(&self, block: &BlockRef) -> Option<LogSummary> {
+        Some(self.summaries.get(&(block.hash, WHOLE_BLOCK))?.0)
+    }
+
+    /// The block must be sealed.
+    pub fn summarize(&self, block: &Block) -> Result<LogSummary, DecodeError> {
+        let make = || {
+            let summary = LogSummary::of(block, |part| Ok(self.get(part, None)?.unwrap_or_default()))?;
+            Ok((summary.clone(), summary.bytes()))
+        };
+        let key = (block.header.block(block.chain).hash, WHOLE_BLOCK);
+        self.summaries.get_or_insert_with(&key, make).map(|(summary, _)| summary)
     }
 
     /// `None` if its summary shows that it has nothing for the filter.

@@ -1,6 +1,6 @@
-//! What the logs of a final block, or of a part, mention, so that later searches skip those in which they would find nothing. No I/O.
+//! What the logs of a sealed block, or of a part, mention, so that later searches skip those in which they would find nothing. No I/O.
 
-use super::log_pages::{RankedLog, logs_of};
+use super::log_pages::RankedLog;
 use crate::{block::Block, ledger::BlockPart};
 use alloy_primitives::B256;
 use alloy_rpc_types_eth::Filter;
@@ -29,10 +29,13 @@ fn keys_of(RankedLog { log, .. }: &RankedLog) -> impl Iterator<Item = u32> {
 }
 
 impl LogSummary {
-    pub fn of(block: &Block) -> Result<Self, DecodeError> {
+    pub fn of(
+        block: &Block,
+        read: impl Fn(&BlockPart) -> Result<Arc<[RankedLog]>, DecodeError>,
+    ) -> Result<Self, DecodeError> {
         let (mut keys, reference) = (Vec::new(), block.header.block(block.chain));
         for (nth, stored) in (0..).zip(&block.parts) {
-            let (logs, _) = logs_of(&BlockPart { block: reference, nth, stored: stored.clone() })?;
+            let logs = read(&BlockPart { block: reference, nth, stored: stored.clone() })?;
             keys.extend(logs.iter().flat_map(keys_of));
         }
         Ok(Self::of_keys(keys))
@@ -65,13 +68,18 @@ impl LogSummary {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{HOME, SIGNER, Story, TARGET, crossing};
+    use crate::{
+        fixtures::{HOME, SIGNER, Story, TARGET, crossing},
+        methods::log_pages::PartLogs,
+    };
 
     #[test]
     fn it_rules_out_only_filters_that_the_block_cannot_match() {
         let mut story = Story::new(1 << 20);
-        story.execute(vec![crossing(0, true)]);
-        let summary = LogSummary::of(&story.ledger.block(HOME, 1).unwrap()).unwrap();
+        story.execute(vec![crossing(0, false)]);
+        story.execute(vec![crossing(1, true)]);
+        story.seal();
+        let summary = PartLogs::new(1 << 20).summarize(&story.ledger.block(HOME, 1).unwrap()).unwrap();
         let (any, [logged, other]) = (Filter::new, [1, 2].map(B256::repeat_byte));
         for filter in [any(), any().address(vec![SIGNER, TARGET]).event_signature(vec![other, logged])] {
             assert!(summary.may_match(&filter) && !LogSummary::default().may_match(&filter));

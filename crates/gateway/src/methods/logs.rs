@@ -1,6 +1,12 @@
 //! `eth_getLogs`.
 
-use super::{Api, Reply, feed::Feed, log_pages::LogQuery, log_summary::LogSummary, watch::Watch};
+use super::{
+    Api, Reply,
+    feed::Feed,
+    log_pages::{LogQuery, SUMMARIZED_BLOCK_LOGS, logs_of},
+    log_summary::LogSummary,
+    watch::Watch,
+};
 use crate::{
     block::{Block, Stage},
     clients::{Charge, Connection, hold},
@@ -143,11 +149,32 @@ impl Api {
             if let Some(block) = block.clone().filter(|_| !summaries.contains_key(&(chain, slot)))
                 && block.header.record.blocks.iter().map(|it| it.totals.logs).sum::<u64>() <= LOGS_AT_ONCE
             {
-                let summary = workers.run(move || Ok(LogSummary::of(&block)?)).await?;
+                let summary =
+                    workers.run(move || Ok(LogSummary::of(&block, |part| Ok(logs_of(part)?.0))?)).await?;
                 summaries.insert((chain, slot), (summary.clone(), summary.bytes()));
             }
             Ok(block.map(|block| (block, charge)))
         }))
+    }
+
+    /// The same for a large sealed block that has no such summary. The first search that names anything makes one.
+    async fn may_hold_recent(&self, watch: &Watch, block: &Block) -> Result<bool, RpcError> {
+        let (Block { chain, header, .. }, Watch::Logs(query, _)) = (block, watch) else { return Ok(true) };
+        if header.stage == Stage::Open
+            || query.terms() == 0
+            || !SUMMARIZED_BLOCK_LOGS.contains(&header.totals(*chain).logs)
+            || self.log_summaries.contains_key(&(*chain, header.slot()))
+        {
+            return Ok(true);
+        }
+        let summary = match self.part_logs.summary(&header.block(*chain)) {
+            Some(summary) => summary,
+            None => {
+                let (cache, block) = (self.part_logs.clone(), block.clone());
+                self.workers.run(move || Ok(cache.summarize(&block)?)).await?
+            }
+        };
+        Ok(summary.may_match(&query.filter))
     }
 
     async fn add_logs(
@@ -159,7 +186,7 @@ impl Api {
     ) -> Result<(), RpcError> {
         let Block { chain, header, .. } = &block;
         let is_ruled_out = header.stage == Stage::Final && !self.may_hold(watch, *chain, header.slot());
-        if is_ruled_out || header.totals(*chain).logs == 0 {
+        if is_ruled_out || header.totals(*chain).logs == 0 || !self.may_hold_recent(watch, &block).await? {
             return Ok(());
         }
         let chains = ChainSet::only(block.chain);

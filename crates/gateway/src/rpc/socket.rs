@@ -173,18 +173,23 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
         let may_rest = has_refused && !is_cut_short && read < allowance && finished < 2 * BURST;
         if read + finished + written > 0 { Poll::Ready(Ok(may_rest)) } else { Poll::Pending }
     };
-    let mut turn_began = Instant::now();
-    while let Ok(may_rest) = poll_fn(|cx| round(cx, &mut intake)).await {
-        if let Some(_turn) = intake.turn.take() {
+    // A turn ends whenever the task waits.
+    let mut turn_began = None;
+    loop {
+        let timed_round = poll_fn(|cx| {
+            let began = turn_began.take().unwrap_or_else(Instant::now);
+            round(cx, &mut intake).map_ok(|may_rest| (may_rest, began))
+        });
+        let Ok((may_rest, began)) = timed_round.await else { return };
+        let intake_turn = intake.turn.take();
+        if intake_turn.is_some() || (!may_rest && began.elapsed() > TURN) {
             tokio::task::yield_now().await;
-            turn_began = Instant::now();
+        } else if !may_rest {
+            turn_began = Some(began);
         }
+        drop(intake_turn);
         if may_rest {
             sleep(REST).await;
-            turn_began = Instant::now();
-        } else if turn_began.elapsed() > TURN {
-            tokio::task::yield_now().await;
-            turn_began = Instant::now();
         }
     }
 }
