@@ -7,7 +7,7 @@ use flotilla_protocol::cluster::{NodeSpec, Role};
 use std::ops::Range;
 
 /// Limits stay widened for this long after a fault has been undone.
-const AFTERMATH: Micros = 10 * SECOND;
+pub const AFTERMATH: Micros = 10 * SECOND;
 /// The most that a generator's own lateness adds to a limit.
 const MAX_LATENESS: Micros = SECOND;
 /// A gateway closes its subscribers' sockets when it has not heard from the log for this long.

@@ -1,6 +1,6 @@
 //! What gateways answered when they were sent a transaction that they knew. Promises 7 and 8.
 
-use super::{Case, SECOND, index::History, reorgs::Forks};
+use super::{Case, SECOND, conditions::AFTERMATH, index::History, reorgs::Forks};
 use crate::findings::report;
 use flotilla_load::history::{Asked, Micros, Outcome, Resend, TxState};
 
@@ -72,12 +72,13 @@ fn was_refused_before(history: &History, send: u32, resend: &Asked) -> bool {
             || history.unheard.contains(&(send, resend.gateway)))
 }
 
-/// Whether a fault had taken the client from this gateway, which then had nobody to tell of its copy's refusal.
+/// Whether a fault had lately taken the client from this gateway, which then had nobody to tell of its copy's refusal.
 fn was_orphaned(Case { history, conditions, .. }: Case<'_>, send: usize, resend: &Asked) -> bool {
     history.setbacks.iter().any(|setback| {
         history.attempts[setback.attempt].send as usize == send
             && setback.lost.or(setback.silent) == Some(resend.gateway)
             && setback.at <= resend.end
+            && last_shown(history, send, resend) <= setback.at + AFTERMATH
             && conditions.may_disconnect(resend.gateway, setback.at)
     })
 }

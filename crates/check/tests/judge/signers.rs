@@ -198,16 +198,19 @@ fn a_pending_transaction_may_be_refused_while_its_sender_is_in_doubt() {
 
 #[test]
 fn a_pending_copy_may_be_refused_unheard_only_by_a_gateway_that_a_fault_took_its_client_from() {
-    for (fault, left, known_as, expected) in [
-        (Some("gateway"), 0, TxState::Pending, &[][..]),
-        (Some("gateway"), 0, TxState::Executed, &[KnownRefused]),
-        (Some("gateway"), 1, TxState::Pending, &[KnownRefused]),
-        (None, 0, TxState::Pending, &[KnownRefused]),
+    for (fault, left, known_as, later, expected) in [
+        (Some("gateway"), 0, TxState::Pending, 0, &[][..]),
+        (Some("gateway"), 0, TxState::Pending, 11, &[KnownRefused, SlowOutcome]),
+        (Some("gateway"), 0, TxState::Executed, 0, &[KnownRefused]),
+        (Some("gateway"), 1, TxState::Pending, 0, &[KnownRefused]),
+        (None, 0, TxState::Pending, 0, &[KnownRefused]),
     ] {
         let mut run = Run::new();
         let (id, transaction) = run.send(0, Cross);
         fault.into_iter().for_each(|target| run.kill(target, SECOND));
         run.answer_from(left, id, Outcome::Unknown(SILENT.into()));
+        run.now += later * SECOND;
+        (later > 0).then(|| run.status(id, known_as, None));
         resend(&mut run, id, known_as, Outcome::Refused(OVERLOADED.into()));
         let receipt = run.execute(&transaction);
         run.answer(id, receipt);
