@@ -56,6 +56,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [One window for the whole wait](one-window.md)
 - [A socket's sends, in batches](send-batches.md)
+- [Cheaper sends in the gateway](cheaper-sends.md)
+- [Feeds of receipts](receipt-feeds.md)
 - [One loop for flow](flow-control.md). Partly superseded: the verifiers' pace now [follows the verdicts' delay](refusing-below-capacity.md).
 - [Overload and storms](overload.md). Superseded: its meters and allowances are replaced by [windows](flow-control.md).
 - [Receipts and refusals](receipts-and-refusals.md). Partly superseded: its queues' limits, by [windows](flow-control.md).

@@ -63,6 +63,20 @@ test("both feeds give what the sends and the blocks do, failures included", asyn
   for (const receipts of blocks) assert.deepEqual(receipts, await rpc(1, "eth_getBlockReceipts", receipts[0].blockHash));
 });
 
+test("a reader that stops holds up no send, and then misses nothing", async (t) => {
+  const [alice, socket] = [await newUser(1), await openSocket(ANY)];
+  t.after(socket.close);
+  const heard = await socket.subscribe(EXECUTED, { from: alice.address });
+  // Each makes 8,000 logs, so together they are more than a connection may have unwritten.
+  const logging = { to: undefined, data: "0x611f405b805f5fa1600190038060035700", gas: 7_000_000n };
+  const signed = await Promise.all([...Array(8).keys()].map((nonce) => alice.sign(nonce, logging)));
+  socket.pause();
+  for (const raw of signed) await rpc(1, "eth_sendRawTransaction", raw);
+  socket.resume();
+  await eventually(() => heard.length >= signed.length);
+  assert.deepEqual(heard.map((it) => [it.transactionHash, it.logs.length]), signed.map((raw) => [keccak256(raw), 8_000]));
+});
+
 test("a filter that would be misread, or is too long, is refused", async (t) => {
   const [any, one] = [await openSocket(ANY), await openSocket(socketUrl(1))];
   t.after(any.close);

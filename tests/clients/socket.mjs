@@ -31,5 +31,5 @@ export async function openSocket(url) {
     });
   /** An array that fills with the subscription's events. @param {unknown[]} params */
   const subscribe = async (...params) => feed((await ask("eth_subscribe", ...params)).result);
-  return { ask, subscribe, close: () => socket.close() };
+  return { ask, subscribe, pause: () => socket.pause(), resume: () => socket.resume(), close: () => socket.close() };
 }
