@@ -23,10 +23,10 @@ use tokio::{
 
 /// The longest that a relay waits. It is also how long it tries to connect.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
-/// How long an answer waits for others to share its reply.
-const LINGER: Duration = Duration::from_millis(2);
-/// The relay's own answer is ahead of the others by a round trip.
-const OWN_LINGER: Duration = Duration::from_millis(8);
+/// An answer waits for others to share its reply for as long as it took itself, since collecting them would take a round
+/// trip too. These are the limits.
+const LEAST_LINGER: Duration = Duration::from_millis(2);
+const MOST_LINGER: Duration = Duration::from_millis(6);
 /// The most requests whose stragglers are kept.
 const MOST_KEPT: usize = 1024;
 
@@ -93,13 +93,15 @@ impl<R: Relayable> Relayer<R> {
         Ok(self.reply(calls.map(|(.., calls)| calls).unwrap_or_default(), None).await)
     }
 
-    /// `own` is the place of the request that this node answers itself.
+    /// `own` is the place of the request that this node answers itself, a round trip ahead of the others.
     async fn reply(&self, mut calls: Calls<R::Response>, own: Option<usize>) -> Relayed<R::Response> {
-        let (mut answers, mut deadline) = (Vec::new(), Instant::now() + LONGEST_WAIT);
+        let began = Instant::now();
+        let (mut answers, mut deadline) = (Vec::new(), began + LONGEST_WAIT);
         while let Ok(Some(ended)) = timeout_at(deadline, calls.next()).await {
             if let Some(answer) = ended {
-                let linger = if Some(answer.0) == own { OWN_LINGER } else { LINGER };
-                deadline = deadline.min(Instant::now() + linger);
+                let now = Instant::now();
+                let took = if Some(answer.0) == own { MOST_LINGER } else { now - began };
+                deadline = deadline.min(now + took.clamp(LEAST_LINGER, MOST_LINGER));
                 answers.push(answer);
             }
         }
