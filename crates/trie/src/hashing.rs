@@ -16,6 +16,7 @@ const CHUNK_START_END_ROOT: u8 = 0b1011;
 
 /// A plan is worth running at this many nodes: enough to fill the vector lanes, and still in cache.
 const FULL_PLAN: usize = 4096;
+const NODES_FOR_KEY: usize = 12;
 
 /// The BLAKE3 hash of each block.
 fn hash_blocks(blocks: &[[u8; 64]]) -> Vec<[u8; 32]> {
@@ -120,6 +121,18 @@ impl Default for Plan {
 }
 
 impl Plan {
+    /// With room for the nodes that so many keys usually need, so that its lists seldom have to move.
+    pub fn for_keys(keys: usize) -> Self {
+        let (mut plan, nodes) = (Self::default(), keys.saturating_mul(NODES_FOR_KEY).min(FULL_PLAN));
+        plan.hashes.reserve(nodes + nodes / 8);
+        let leaves = nodes * 3 / 4;
+        plan.leaves.reserve(leaves);
+        plan.leaf_blocks.reserve(leaves);
+        plan.unhashed.reserve(leaves);
+        plan.value_blocks.reserve(leaves);
+        plan
+    }
+
     fn push(&mut self, hash: B256, kind: Kind, height: u16) -> Node {
         self.hashes.push(hash);
         Node { index: self.hashes.len() as u32 - 1, height, kind }

@@ -76,6 +76,7 @@ impl Tree {
         }
         let mut update = Update {
             witness: Some(Writer::with_capacity(accesses.len() * USUAL_BYTES_PER_KEY)),
+            plan: Plan::for_keys(accesses.len()),
             ..Update::default()
         };
         update.upper(self, state, 1, accesses)?;

@@ -32,7 +32,7 @@ pub fn verify(shard: Shard, witness: &[u8], accesses: &Accesses) -> Result<Trans
     let mut walk = Walk {
         shard,
         reader: Reader::new(witness)?,
-        plan: Plan::default(),
+        plan: Plan::for_keys(accesses.len()),
         old,
         visited: 0,
         leaves: vec![],

@@ -241,7 +241,7 @@ impl Recent {
             true => state.head.saturating_sub(tally.through),
             false => state.head.saturating_sub(archived).max(1),
         };
-        buckets(shard).map(|bucket| left(state.tallies.get(bucket))).max().unwrap_or(0)
+        state.tallies.of(shard).map(left).max().unwrap_or(0)
     }
 
     /// Starts such a shard's useless tallies again. Gives the last slot that all have counted, and the head's.

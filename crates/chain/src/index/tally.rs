@@ -99,6 +99,14 @@ impl Tallies {
         self.0.get(&bucket).copied().unwrap_or_default()
     }
 
+    /// That of each of a shard's buckets, in no order.
+    pub fn of(&self, shard: Shard) -> impl Iterator<Item = Tally> {
+        let (all, first) =
+            (shard.parts(MAX_SHARD_BITS).len(), buckets(shard).next().expect("it has buckets"));
+        let kept = self.0.range(first..).take_while(move |(bucket, _)| shard.includes(**bucket));
+        kept.map(|(_, tally)| *tally).chain(std::iter::repeat(Tally::default())).take(all)
+    }
+
     /// Only a bucket's next slot counts. So a slot may be stored twice, and none is skipped.
     pub fn count(&mut self, bucket: Shard, slot: Slot, digest: Digest) {
         let tally = self.0.entry(bucket).or_default();
