@@ -1,6 +1,6 @@
 //! State that follows a serial run of transactions.
 
-use crate::Access;
+use crate::{Access, Touch};
 use flotilla_protocol::{Chain, Changes, Key, StateReader, Value};
 use foldhash::HashMap;
 use std::collections::BTreeMap;
@@ -16,9 +16,20 @@ struct Seen {
     written: Option<Value>,
 }
 
+impl Seen {
+    /// Code is written blind, so new code counts as a write even if the chain already had it.
+    fn net_write(&self, key: &Key) -> Option<&Value> {
+        self.written.as_ref().filter(|last| **last != self.first || matches!(key, Key::Code(_)))
+    }
+}
+
 impl<'a, S: StateReader + ?Sized> Overlay<'a, S> {
     pub fn new(base: &'a S) -> Self {
-        Self { base, keys: HashMap::default() }
+        Self::with_capacity(base, 0)
+    }
+
+    pub fn with_capacity(base: &'a S, keys: usize) -> Self {
+        Self { base, keys: HashMap::with_capacity_and_hasher(keys, Default::default()) }
     }
 
     /// Applies the next transaction.
@@ -28,7 +39,16 @@ impl<'a, S: StateReader + ?Sized> Overlay<'a, S> {
     /// If the base lacks the coinbase. It cannot if the transaction ran on this overlay, because the
     /// machine would have reported the key as missing.
     pub fn commit(&mut self, access: &Access) {
-        for touch in &access.touches {
+        self.note(access, |_| true);
+    }
+
+    /// The same at less cost, but its changes will leave out some reads.
+    pub fn commit_writes(&mut self, access: &Access) {
+        self.note(access, |touch| touch.after.is_some());
+    }
+
+    fn note(&mut self, access: &Access, is_noted: impl Fn(&&Touch) -> bool) {
+        for touch in access.touches.iter().filter(is_noted) {
             let first_touch = || Seen { first: touch.before.clone(), written: None };
             let seen = self.keys.entry((touch.chain, touch.key)).or_insert_with(first_touch);
             if touch.after.is_some() {
@@ -44,17 +64,23 @@ impl<'a, S: StateReader + ?Sized> Overlay<'a, S> {
         }
     }
 
-    /// Each chain's net writes and its other reads, sorted by key. Code is written blind, so new code counts
-    /// as a write even if the chain already had it.
+    /// Whether [`Self::into_changes`] would give this chain these writes, and no other chain any.
+    pub fn has_net_writes(&self, chain: Chain, writes: &[(Key, Value)]) -> bool {
+        let is_written = |(key, value): &(Key, Value)| {
+            self.keys.get(&(chain, *key)).and_then(|seen| seen.net_write(key)) == Some(value)
+        };
+        let count = self.keys.iter().filter(|((_, key), seen)| seen.net_write(key).is_some()).count();
+        count == writes.len() && writes.is_sorted_by(|a, b| a.0 < b.0) && writes.iter().all(is_written)
+    }
+
+    /// Each chain's net writes and its other reads, sorted by key.
     pub fn into_changes(self) -> BTreeMap<Chain, Changes> {
         let mut chains = BTreeMap::<Chain, Changes>::new();
-        for ((chain, key), Seen { first, written }) in self.keys {
-            let changes = chains.entry(chain).or_default();
-            match written {
-                Some(last) if last != first || matches!(key, Key::Code(_)) => {
-                    changes.writes.push((key, last))
-                }
-                _ => changes.reads.push(key),
+        for ((chain, key), seen) in &self.keys {
+            let changes = chains.entry(*chain).or_default();
+            match seen.net_write(key) {
+                Some(last) => changes.writes.push((*key, last.clone())),
+                None => changes.reads.push(*key),
             }
         }
         for changes in chains.values_mut() {

@@ -121,14 +121,17 @@ impl<'a> Frames<'a> {
         mut signed: impl Iterator<Item = &'t Transaction>,
     ) -> Result<(), Fault> {
         let start = FrameStart { chains: &[self], frame: part.frame };
-        let mut state = Overlay::new(&start);
+        let mut state = Overlay::with_capacity(&start, part.changes.writes.len());
         for entry in &part.entries {
             let transaction = if entry.context.home == part.chain { signed.next() } else { None };
             let access = machine
                 .replay(env, &state, part.chain, entry, transaction)
                 .map_err(|error| Fault::Diverged(entry.context.hash, error.to_string()))?;
             self.observer.inspect(|observe| observe(part.frame, entry, machine, &access));
-            state.commit(&access);
+            state.commit_writes(&access);
+        }
+        if state.has_net_writes(part.chain, &part.changes.writes) {
+            return Ok(());
         }
         let changes = state.into_changes().remove(&part.chain).unwrap_or_default();
         self.check_writes(part.frame, &changes.writes)
