@@ -51,6 +51,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [A builder's first second](cold-start.md)
 - [Relayed reads](relayed-reads.md). Partly superseded by the next entry.
 - [Cold reads off the common path](cold-reads-off-the-path.md)
+- [The tail of a cold read](cold-read-tail.md)
 
 ## Load and refusals
 
