@@ -294,8 +294,10 @@ impl Archiver<'_> {
             runs.sort_by_cached_key(|run| run.rows());
             runs
         });
-        let mut total = 0;
-        let wanted = Vec::from_iter(runs.flat_map(|run| run.0.clone()).take_while(|chunk| {
+        // The parts of a shard that was split share some chunks.
+        let (mut total, mut seen) = (0, HashSet::new());
+        let chunks = runs.flat_map(|run| run.0.clone()).filter(|chunk| seen.insert(chunk.id));
+        let wanted = Vec::from_iter(chunks.take_while(|chunk| {
             total += u64::from(chunk.rows) * ROW_BYTES;
             total <= bytes
         }));
