@@ -27,6 +27,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Importing a chain in bounded memory](import.md)
 - [Coin logs](coin-logs.md)
 - [Revert data in receipts](revert-reasons.md)
+- [Nonce keys](nonce-keys.md)
 
 ## Execution
 

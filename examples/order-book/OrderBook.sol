@@ -48,6 +48,7 @@ contract Book {
     uint256 private lastId;
     /// Each side is a list, best first. Entry 0 is its head.
     mapping(bool buys => mapping(uint256 id => Order)) private orders;
+    mapping(address maker => uint256) private newestQuote;
 
     event Filled(address indexed maker, address indexed taker, bool makerBuys, uint256 price, uint256 size);
 
@@ -65,6 +66,12 @@ contract Book {
         while (before.next != 0 && _atLeastAsGood(buys, side[before.next].price, limit)) before = side[before.next];
         side[++lastId] = Order(msg.sender, limit, size, before.next);
         before.next = lastId;
+    }
+
+    /// Sends with different nonce keys can run in any order. As a quote's first leg, this stops it replacing a newer one.
+    function requireNewest(uint256 serial) external {
+        require(serial > newestQuote[msg.sender], "a newer quote has run");
+        newestQuote[msg.sender] = serial;
     }
 
     function cancelAll(bool buys) external {

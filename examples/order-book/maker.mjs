@@ -1,7 +1,7 @@
 // A market maker. It hears of a fill as soon as it is executed, without waiting for the block, and quotes again.
 
-import { EventEmitter } from "node:events";
-import { leg, run, send } from "@flotilla/sdk";
+import { EventEmitter, once } from "node:events";
+import { RefusedError, createSender, leg, run } from "@flotilla/sdk";
 import { decodeEventLog, encodeEventTopics, webSocket } from "viem";
 
 /** @import { Client, Contract } from "../flotilla.mjs" */
@@ -11,6 +11,8 @@ import { decodeEventLog, encodeEventTopics, webSocket } from "viem";
 export const FAIR_PRICE = 1000n;
 export const HALF_SPREAD = 5n;
 export const SIZE = 10n;
+/** A quote that cannot run by then is stale. */
+const QUOTE_LIFETIME_MS = 2000;
 
 /**
  * Emits "fill" with each log, and then "quoted" with the position that it quoted for.
@@ -20,23 +22,35 @@ export async function startMaker(client, book, chainIds) {
   const { abi, address } = book;
   const events = new EventEmitter();
   let position = 0n;
-  let stale = true;
+  // A quote may meet an order that no simulation saw, so the chains are given. Fixed gas saves a round trip.
+  const sender = createSender(client, { chainIds, gas: 1_000_000n, expiresInMs: QUOTE_LIFETIME_MS, throwOnRevert: false });
+  /** It starts from the time, so that it still rises after a restart. */
+  let newest = BigInt(Date.now()) * 1000n;
+  /** @type {Set<Promise<unknown>>} */
+  const underWay = new Set();
 
-  /** Replaces both quotes in one transaction. The more shares it has bought, the lower it quotes. */
-  async function quote() {
-    // Fills that came during the last send share one new quote.
-    if (!stale) return;
-    stale = false;
-    const [quotedFor, middle] = [position, FAIR_PRICE - position];
-    const cancels = [true, false].map((buys) => leg({ ...book, functionName: "cancelAll", args: [buys] }));
-    const bid = leg({ ...book, functionName: "place", args: [true, middle - HALF_SPREAD, SIZE] });
-    const ask = leg({ ...book, functionName: "place", args: [false, middle + HALF_SPREAD, SIZE] });
-    // A quote may meet an order that no simulation saw, so the chains are given. Fixed gas saves a round trip.
-    await send(client, { ...run(...cancels, bid, ask), chainIds, gas: 1_000_000n });
-    events.emit("quoted", quotedFor);
+  /** Replaces both quotes in one transaction, without waiting for earlier ones. The more shares it has bought, the lower it quotes. */
+  function quote() {
+    const [serial, quotedFor, middle] = [++newest, position, FAIR_PRICE - position];
+    const legs = [
+      leg({ ...book, functionName: "requireNewest", args: [serial] }),
+      ...[true, false].map((buys) => leg({ ...book, functionName: "cancelAll", args: [buys] })),
+      leg({ ...book, functionName: "place", args: [true, middle - HALF_SPREAD, SIZE] }),
+      leg({ ...book, functionName: "place", args: [false, middle + HALF_SPREAD, SIZE] }),
+    ];
+    // Quoting twice does no harm, so it need not wait for proof that the first never runs.
+    const again = () => serial === newest && quote();
+    const sent = sender.send({ ...run(...legs), onRefusal: (error) => /expired|overloaded/.test(`${error}`) && again() }).then(
+      ({ status }) => {
+        if (status === "success") events.emit("quoted", quotedFor);
+        else if (serial === newest) events.emit("error", new Error("the newest quote reverted"));
+      },
+      (error) => (error instanceof RefusedError && error.reason ? again() : events.emit("error", error)),
+    );
+    underWay.add(sent);
+    sent.finally(() => underWay.delete(sent));
   }
 
-  let quoting = Promise.resolve();
   /** @param {RpcLog} log */
   function onFill(log) {
     const { maker, taker, makerBuys, size } = /** @type {Fill} */ (/** @type {unknown} */ (decodeEventLog({ abi, ...log }).args));
@@ -46,9 +60,8 @@ export async function startMaker(client, book, chainIds) {
     const bought = side * (makerBuys ? size : -size);
     // A reorg sends the log again with `removed`, and its redo sends whatever then happens.
     position += log.removed ? -bought : bought;
-    stale = true;
     events.emit("fill", log);
-    quoting = quoting.then(quote).catch((error) => void events.emit("error", error));
+    quote();
   }
 
   // Fills during a lost connection would be missed, so that is an error. Start again from the clearing's balances.
@@ -60,11 +73,12 @@ export async function startMaker(client, book, chainIds) {
     onData: ({ result }) => onFill(result),
     onError: (error) => events.emit("error", error),
   });
-  await (quoting = quoting.then(quote));
+  quote();
+  await once(events, "quoted");
 
   async function stop() {
     await subscription?.unsubscribe();
-    await quoting;
+    while (underWay.size > 0) await Promise.all(underWay);
     (await socket?.getRpcClient())?.close();
   }
   return { events, stop };

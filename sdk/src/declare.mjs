@@ -1,6 +1,6 @@
 // Works out which chains a call touches, and declares them.
 
-import { decodeFunctionData, formatTransactionRequest, isAddressEqual, zeroAddress } from "viem";
+import { decodeFunctionData, encodeFunctionData, formatTransactionRequest, isAddressEqual, zeroAddress } from "viem";
 import { parseAccount } from "viem/utils";
 import { RefusedError, RevertedError } from "./errors.mjs";
 import { read, replyOf } from "./gateway.mjs";
@@ -8,7 +8,7 @@ import { optionalNumber } from "./numbers.mjs";
 import { isOpenProxy } from "./proxies.mjs";
 import { declaration, run, systemAbi, systemAddress } from "./system.mjs";
 
-/** @import { Abi, AccessList, Account, Address, Client, Hex, SignedAuthorizationList } from "viem" */
+/** @import { Abi, AccessList, Account, Address, Client, ContractFunctionParameters, Hex, SignedAuthorizationList } from "viem" */
 /** @import { ChainId, Leg } from "./system.mjs" */
 /** @typedef {{ to?: Address, data?: Hex, value?: bigint, authorizationList?: SignedAuthorizationList }} Call */
 /** @typedef {Call & { accessList?: AccessList, gas: bigint }} DeclaredCall */
@@ -37,6 +37,12 @@ export function signerOf({ chain, account: own }, account) {
   const signer = parseAccount(account);
   if (signer.type === "smart") throw new TypeError("a smart account sends through its bundler, which declares the chains");
   return { chain, signer };
+}
+
+/** A contract's function as a call, with any options. @param {ContractFunctionParameters} parameters */
+export function callOf({ abi, address, functionName, args, ...options }) {
+  if (!address) throw new TypeError("the contract has no address");
+  return { ...options, abi, to: address, data: encodeFunctionData({ abi, functionName, args }) };
 }
 
 /**

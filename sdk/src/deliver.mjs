@@ -7,6 +7,7 @@ import { DroppedError, RefusedError, UnknownOutcomeError } from "./errors.mjs";
 import { expiryIn } from "./expiry.mjs";
 import { waitForFinality } from "./finality.mjs";
 import { fateOnceClosed, nodesOf, read, replyOf, retryAfterOf } from "./gateway.mjs";
+import { nextNonce, nonceKeyIn } from "./nonces.mjs";
 import { optionalNumber } from "./numbers.mjs";
 import { abortError, defaultSignal, jittered, ownReply, sleep } from "./waits.mjs";
 
@@ -45,10 +46,10 @@ export async function settle(client, { receipt, raw }, { abi, throwOnRevert = tr
 
 /**
  * @param {Client} client @param {ResendParameters} parameters
- * @param {{ isResend: boolean, onRefusal?: () => void }} caller
+ * @param {{ isResend: boolean, onRefusal?: (error: unknown) => void, untilFinal?: (atMs: number, signal: AbortSignal) => Promise<void> }} caller
  * @returns {Promise<Receipt>}
  */
-export async function deliver(client, { raw, expiresAtMs, signal = defaultSignal() }, { isResend, onRefusal }) {
+export async function deliver(client, { raw, expiresAtMs, signal = defaultSignal() }, { isResend, onRefusal, untilFinal }) {
   const [hash, expiry, unsigned] = [keccak256(raw), expiryOf(raw), optionalNumber("expiresAtMs", expiresAtMs)];
   /** @type {any} */
   const request = { method: "eth_sendRawTransactionSync", params: [raw, null, { resend: true, expiresAtMs: unsigned === undefined ? undefined : toHex(unsigned) }] };
@@ -58,6 +59,8 @@ export async function deliver(client, { raw, expiresAtMs, signal = defaultSignal
   for (let attempt = 0; ; attempt++) {
     const turn = turns.reduce((first, other) => (other.due < first.due ? other : first));
     if (turn.due) await sleep(turn.due - performance.now(), signal);
+    // Nothing can settle it sooner, and thousands may be waiting.
+    if (refusal && Date.now() >= expiry) await untilFinal?.(expiry, signal);
     if (refusal || (attempt > 0 && Date.now() >= expiry)) {
       const fate = await finalFate(turn.node, raw, signal).catch(() => undefined);
       if (fate === "dropped" && !wasOnlyRefused) throw new DroppedError({ hash });
@@ -75,9 +78,9 @@ export async function deliver(client, { raw, expiresAtMs, signal = defaultSignal
     cause = error ?? signal.reason;
     const [code, wait] = [replyOf(error)?.code ?? 0, retryAfterOf(error)];
     wasOnlyRefused &&= code === NOT_READY || REFUSALS.includes(code);
-    if (REFUSALS.includes(code) && wait === undefined) {
-      refusal ??= error;
-      onRefusal?.();
+    if (!refusal && REFUSALS.includes(code) && (wait === undefined || (untilFinal && Date.now() >= expiry))) {
+      refusal = error;
+      onRefusal?.(error);
     }
     turn.due = performance.now() + jittered(wait ?? Math.min(25 * 2 ** attempt, 1000));
   }
@@ -92,8 +95,8 @@ const expiryOf = (raw) => expiryIn(parseTransaction(raw).accessList ?? []);
  */
 async function finalFate(client, raw, signal) {
   const signer = await recoverTransactionAddress({ serializedTransaction: /** @type {TransactionSerialized} */ (raw) });
-  const used = BigInt(await read(client, "eth_getTransactionCount", [signer, "finalized"], signal));
-  if (used > (parseTransaction(raw).nonce ?? 0)) return fateOnceClosed(client, keccak256(raw), "dropped", signal);
+  const { accessList = [], nonce = 0 } = parseTransaction(raw);
+  if ((await nextNonce(client, signer, nonceKeyIn(accessList), "finalized", signal)) > nonce) return fateOnceClosed(client, keccak256(raw), "dropped", signal);
   if (expiryOf(raw) === Infinity) return undefined;
   const { timestamp } = await read(client, "eth_getBlockByNumber", ["finalized", false], signal);
   return Number(timestamp) * 1000 >= expiryOf(raw) ? fateOnceClosed(client, keccak256(raw), "expired", signal) : undefined;

@@ -5,6 +5,7 @@ export * from "./lookups.mjs";
 export * from "./network.mjs";
 export * from "./payments.mjs";
 export * from "./send.mjs";
+export * from "./sender.mjs";
 export * from "./system.mjs";
 export { declareChains } from "./declare.mjs";
 export { resend } from "./deliver.mjs";

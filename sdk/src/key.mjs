@@ -3,8 +3,9 @@
 import { bytesToBigInt, bytesToHex, keccak256 } from "viem";
 import { declareChains } from "./declare.mjs";
 import { deliver } from "./deliver.mjs";
-import { expiryItem, readDefaultExpiry } from "./expiry.mjs";
+import { LIFETIME_MS, expiryItem, readClock } from "./expiry.mjs";
 import { read } from "./gateway.mjs";
+import { nextNonce } from "./nonces.mjs";
 import { optionalNumber } from "./numbers.mjs";
 import { defaultSignal, unlessAborted } from "./waits.mjs";
 
@@ -27,8 +28,7 @@ const queues = new Map();
  */
 export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expiresAtMs, onSigned, signal = defaultSignal(), ...call }) {
   const givenExpiry = optionalNumber("expiresAtMs", expiresAtMs);
-  const pendingNonce = () => read(client, "eth_getTransactionCount", [signer.address, "pending"], signal).then(Number);
-  const usualFee = () => read(client, "eth_gasPrice", [], signal).then((price) => 2n * BigInt(price) + upTo(BigInt(price) / 16n));
+  const pendingNonce = () => nextNonce(client, signer.address, 0n, "pending", signal);
 
   /** A caller that sets the fee may have left exactly enough for the gas. @param {DeclaredCall} plain @param {DeclaredCall} expiring */
   async function paysOnlyFor(plain, expiring) {
@@ -39,10 +39,10 @@ export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expi
 
   /** @param {() => void} [endTurn] */
   async function signAndDeliver(endTurn) {
-    const [fee, defaultExpiry] = await Promise.all([maxFeePerGas ?? usualFee(), readDefaultExpiry(client, signal)]);
+    const [fee, timeFrom] = await Promise.all([maxFeePerGas ?? read(client, "eth_gasPrice", [], signal).then(usualFee), readClock(client, signal)]);
     const [declared, next] = await Promise.all([declareChains(client, { ...call, maxFeePerGas: fee, signal }), nonce ?? pendingNonce()]);
     const plain = unique(declared, fee);
-    const expiring = listing(plain, expiryItem(givenExpiry ?? defaultExpiry()));
+    const expiring = listing(plain, expiryItem(givenExpiry ?? BigInt(timeFrom(Date.now()) + LIFETIME_MS)));
     const chosen = givenExpiry === undefined && (await paysOnlyFor(plain, expiring)) ? plain : expiring;
     const raw = await signer.signTransaction(/** @type {TransactionSerializable} */ ({ ...chosen, chainId, nonce: next, maxFeePerGas: fee }));
     await onSigned?.({ raw, hash: keccak256(raw) });
@@ -52,25 +52,27 @@ export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expi
   return nonce === undefined ? inTurn(`${chainId} ${signer.address.toLowerCase()}`, signal, signAndDeliver) : signAndDeliver();
 }
 
-const randomBytes = () => crypto.getRandomValues(new Uint8Array(20));
+export const randomBytes = () => crypto.getRandomValues(new Uint8Array(20));
 /** @param {bigint} most */
 const upTo = (most) => bytesToBigInt(randomBytes()) % (most + 1n);
+/** @param {string} price */
+export const usualFee = (price) => 2n * BigInt(price) + upTo(BigInt(price) / 16n);
 
 /**
  * Two equal payments that get one nonce would be the same bytes, and each would take the one receipt for its own.
  * So they differ in what is never charged, the tip and the default cap, and at low fees in a listed address too.
  * @param {DeclaredCall} call @param {bigint} maxFeePerGas
  */
-const unique = (call, maxFeePerGas) => ({
+export const unique = (call, maxFeePerGas) => ({
   ...(maxFeePerGas < LOW_FEE ? listing(call, { address: bytesToHex(randomBytes()), storageKeys: [] }) : call),
   maxPriorityFeePerGas: upTo(maxFeePerGas),
 });
 
 /** The call with one more item in its access list. @param {DeclaredCall} call @param {AccessList[number]} item */
-const listing = (call, item) => ({
+export const listing = (call, item, moreGas = 0n) => ({
   ...call,
   accessList: [...(call.accessList ?? []), item],
-  gas: raised(call.gas, ACCESS_LIST_ADDRESS_GAS + ACCESS_LIST_KEY_GAS * BigInt(item.storageKeys.length)),
+  gas: raised(call.gas, moreGas + ACCESS_LIST_ADDRESS_GAS + ACCESS_LIST_KEY_GAS * BigInt(item.storageKeys.length)),
 });
 
 /** Adds what the cap allows. Gas that is already over it is left for the gateway to refuse. @param {bigint} gas @param {bigint} more */

@@ -1,5 +1,4 @@
-import { encodeFunctionData } from "viem";
-import { signerOf } from "./declare.mjs";
+import { callOf, signerOf } from "./declare.mjs";
 import { settle } from "./deliver.mjs";
 import { sendWithKey } from "./key.mjs";
 import { optionalNumber } from "./numbers.mjs";
@@ -46,7 +45,5 @@ export async function send(client, { chainId, throwOnRevert, ...given }) {
  * @returns {Promise<Receipt>}
  */
 export async function write(client, parameters) {
-  const { abi, address, functionName, args, ...options } = /** @type {ContractFunctionParameters} */ (parameters);
-  if (!address) throw new TypeError("the contract has no address");
-  return send(client, { ...options, abi, to: address, data: encodeFunctionData({ abi, functionName, args }) });
+  return send(client, callOf(/** @type {ContractFunctionParameters} */ (parameters)));
 }

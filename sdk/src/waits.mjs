@@ -51,3 +51,46 @@ export async function sleep(ms, signal) {
 
 /** Up to a quarter longer, so that clients that were refused together do not return together. @param {number} ms */
 export const jittered = (ms) => ms * (1 + Math.random() / 4);
+
+/**
+ * Shares one result of `load` among callers, until `ms` after it came. A failure is not kept.
+ * @template T @param {number} ms @param {() => Promise<T>} load @returns {() => Promise<T>}
+ */
+export function cached(ms, load) {
+  /** @type {Promise<T>} */
+  let result;
+  let staleAt = -Infinity;
+  return () => {
+    if (performance.now() >= staleAt) {
+      [result, staleAt] = [load(), Infinity];
+      result.then(() => (staleAt = performance.now() + ms), () => (staleAt = -Infinity));
+    }
+    return result;
+  };
+}
+
+/**
+ * Gives a function that waits for one of `count` turns, in order, and gives a function that ends it. That may be called twice.
+ * @param {number} count @returns {(signal: AbortSignal) => Promise<() => void>}
+ */
+export function turns(count) {
+  /** @type {Set<(value?: unknown) => void>} */
+  const waiting = new Set();
+  function pass() {
+    const [next] = waiting;
+    if (waiting.delete(next)) next();
+    else count++;
+  }
+  return async (signal) => {
+    if (count > 0) count--;
+    else {
+      const turn = new Promise((resolve) => waiting.add(resolve));
+      await unlessAborted(signal, turn).catch((error) => {
+        turn.then(pass);
+        throw error;
+      });
+    }
+    let isOver = false;
+    return () => void (isOver || ((isOver = true), pass()));
+  };
+}

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bridgeAbi, bridgeAddress, declareChains, decodeRevert, defineNetwork, getClaims, getCoinPayments, resend, run, send, UnknownOutcomeError, waitForFinality } from "@flotilla/sdk";
+import { bridgeAbi, bridgeAddress, createSender, declareChains, decodeRevert, defineNetwork, getClaims, getCoinPayments, resend, run, send, UnknownOutcomeError, waitForFinality } from "@flotilla/sdk";
 import { concat, createClient, custom, encodeEventTopics, fallback, http, keccak256, parseTransaction, toHex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
@@ -28,6 +28,7 @@ const longAfter = { eth_getBlockByNumber: [blockAt(2 * Date.now())] };
 const expiryOf = (raw) => Number(parseTransaction(raw).accessList?.find(({ address }) => address.endsWith("f109"))?.storageKeys[0]);
 const USUAL = {
   eth_getTransactionCount: [result("0x7")],
+  flotilla_getNonce: [result("0x3")],
   eth_gasPrice: [result("0xffffffffffff")],
   eth_getBalance: [result("0xffffffffffffffffffff")],
   eth_getHeaderByNumber: [blockAt(0)],
@@ -396,4 +397,51 @@ test("numbers given as text are read as numbers, or named", async () => {
       await assert.rejects(send(client, { ...payment, [name]: bad }), { name: "TypeError", message: new RegExp(`^${name}`) });
     }
   }
+});
+
+/** Each send's nonce key and nonce. */
+const placesOf = (sends) => sends.map(([raw]) => parseTransaction(raw)).map(({ accessList, nonce }) => [Number(accessList.at(-1).storageKeys[0]), nonce]);
+
+test("a sender has as many sends out as it may, and then uses their keys again with no further reads", async () => {
+  let release;
+  const allOut = new Promise((resolve) => (release = resolve));
+  const held = (params) => (asked(SEND).length === 4 && release(), allOut.then(() => executed(params)));
+  const { client, asked } = gateway({ [SEND]: [held] });
+  const sender = createSender(client, { maxInFlight: 4, firstKey: 10n });
+  await Promise.all(Array.from({ length: 40 }, () => sender.send(payment)));
+  const places = placesOf(asked(SEND));
+  for (const key of [10, 11, 12, 13]) {
+    const nonces = places.filter(([other]) => other === key).map(([, nonce]) => nonce);
+    assert.deepEqual(nonces, nonces.map((_, nth) => 3 + nth));
+  }
+  assert.deepEqual([places.length, asked("flotilla_getNonce").length, asked("eth_getTransactionCount").length], [40, 4, 0]);
+});
+
+test("a sender keeps a refused send's key out of use until a final block has ruled it out", async () => {
+  let [isFinal, refused] = [false, undefined];
+  const final = (params) => blockAt(isFinal ? 2 * Date.now() : 0)(params);
+  const answer = (params) => ((refused ??= params[0]) === params[0] ? expired() : executed(params));
+  const { client, asked } = gateway({ [SEND]: [answer], eth_getBlockByNumber: [final] });
+  const [sender, heard] = [createSender(client, { maxInFlight: 1, firstKey: 1n }), []];
+  const first = assert.rejects(sender.send({ ...payment, expiresInMs: 1e6, onRefusal: ({ details }) => heard.push(details) }), { name: "RefusedError", reason: "expired" });
+  await sender.send(payment);
+  await sender.send(payment);
+  isFinal = true;
+  await first;
+  await sender.send(payment);
+  assert.deepEqual(placesOf(asked(SEND).filter(([raw]) => raw !== refused)), [[2, 3], [2, 4], [1, 3]]);
+  assert.deepEqual(heard, ["expired"]);
+});
+
+test("a sender never uses a key again whose bytes may yet run, and signs nothing that is wrong or late", async () => {
+  const [signal, aborting] = abortable();
+  const { client, asked } = gateway({ [SEND]: [aborting(lost), executed] });
+  const sender = createSender(client, { maxInFlight: 1, firstKey: 1n });
+  await assert.rejects(sender.send({ ...payment, signal }), UnknownOutcomeError);
+  await assert.rejects(sender.send({ ...payment, signal }), { name: "AbortError" });
+  await assert.rejects(sender.send({ ...payment, expiresInMs: 0 }), { name: "RefusedError", reason: "expired" });
+  for (const wrong of [{ nonce: 1 }, { to: undefined, data: "0x00" }, { expiresInMs: 0.5 }]) await assert.rejects(sender.send({ ...payment, ...wrong }), TypeError);
+  await sender.send(payment);
+  assert.deepEqual(placesOf(asked(SEND)), [[1, 3], [2, 3]]);
+  assert.throws(() => createSender(client, { firstKey: 0n }), RangeError);
 });

@@ -1,6 +1,6 @@
 // Compiled against the packed package, and never run.
 
-import { UnknownOutcomeError, declareChains, getNetwork, leg, resend, run, send, waitForFinality, write, type Receipt } from "@flotilla/sdk";
+import { UnknownOutcomeError, createSender, declareChains, getNetwork, leg, resend, run, send, waitForFinality, write, type Receipt } from "@flotilla/sdk";
 import { createConfig, getConnectorClient, sendTransaction, simulateContract } from "@wagmi/core";
 import { createClient, createPublicClient, createWalletClient, http, parseAbi, zeroAddress, type Hex } from "viem";
 import { privateKeyToAccount } from "viem/accounts";
@@ -20,6 +20,11 @@ try {
 }
 await send(client, run(leg(sale), { chainId: 1, to: zeroAddress, value: 1n }));
 
+const sender = createSender(client, { chainIds: [], expiresInMs: 250 });
+(await sender.write({ ...sale, gas: 90_000n })) satisfies Receipt;
+
+// @ts-expect-error: a sender chooses the nonce
+await sender.send({ to: zeroAddress, nonce: 1 });
 // @ts-expect-error: no such function
 await write(client, { ...desk, functionName: "buy", args: [1n] });
 // @ts-expect-error: the wrong argument

@@ -214,6 +214,48 @@ test("equal payments at once, whose first replies are all lost, each pay once", 
   assert.equal(await balance(1, to), 5);
 });
 
+test("a sender pays each of many equal payments once, through lost replies, refusals and a reorg", { skip }, async () => {
+  /** @type {Map<string, number>} */
+  const tries = new Map();
+  /** Each first try goes through, and the client is told otherwise. @param {string} url @param {RequestInit} init */
+  async function fetchFn(url, init) {
+    const [reply, { method, params }] = [await fetch(url, init), JSON.parse(`${init.body}`)];
+    if (method !== "eth_sendRawTransactionSync" || tries.has(params[0])) return reply;
+    tries.set(params[0], tries.size);
+    await reply.text();
+    if (tries.size % 2) throw new Error("connection reset");
+    return Response.json({ error: { code: -32000, message: "expired", data: { reason: "expired" } } });
+  }
+  const [client, to] = [await newClient(viem.http(undefined, { fetchFn })), newAddress()];
+  const sender = sdk.createSender(client, { maxInFlight: 8, chainIds: [], gas: 21_000n, expiresInMs: 100_000 });
+  const pay = () => Promise.all(Array.from({ length: 30 }, () => sender.send({ to, value: 1n })));
+  const receipts = await pay();
+  receipts.push(...(await Promise.all([pay(), reorg(2)]))[0]);
+  for (const { transactionHash: hash } of receipts) assert.equal((await sdk.waitForFinality(client, { hash })).status, "success");
+  assert.deepEqual([tries.size, await balance(1, to), await rpc(1, "eth_getTransactionCount", client.account.address, "latest")], [60, 60, "0x0"]);
+});
+
+test("a sender's call that is in doubt holds up no other, and is judged by its own key", async () => {
+  const [plain, to] = [await newClient(), newAddress()];
+  /** @type {string[]} */
+  const raws = [];
+  /** The first bytes never arrive. @param {string} url @param {{ body: string }} init */
+  const fetchFn = async (url, init) =>
+    init.body.includes(raws[0]) ? Response.json({ error: { code: -32000, message: "made up" } }) : fetch(url, init);
+  const client = viem.createClient({ account: plain.account, chain: plain.chain, transport: viem.http(undefined, { fetchFn }) });
+  const sender = sdk.createSender(client, { maxInFlight: 1, expiresInMs: 100_000, onSigned: (/** @type {{ raw: string }} */ { raw }) => raws.push(raw) });
+  const stop = new AbortController();
+  const doubted = sender.send({ to, value: 1n, signal: stop.signal }).catch((/** @type {Error} */ error) => error);
+  await sender.send({ to, value: 10n });
+  // The account's own nonce passes that of those bytes, which says nothing of them.
+  await sdk.waitForFinality(plain, { hash: (await sdk.send(plain, { to, value: 100n })).transactionHash });
+  await assert.rejects(sdk.resend(client, { raw: raws[0], signal: AbortSignal.timeout(1500) }), { name: "UnknownOutcomeError" });
+  stop.abort();
+  assert.equal((await doubted).name, "UnknownOutcomeError");
+  assert.equal((await sdk.resend(plain, { raw: raws[0] })).status, "success");
+  assert.equal(await balance(1, to), 111);
+});
+
 test("a proxy's refused repeat does not hide its first try, which executes later", async () => {
   /** @type {(() => Promise<Response>) | undefined} */
   let firstTry;

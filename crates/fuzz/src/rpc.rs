@@ -108,7 +108,7 @@ fn seeds() -> Vec<Vec<u8>> {
         (json!([hash]), "flotilla_getJournal flotilla_getTransactionStatus"),
         (json!([hash, tracer]), "debug_traceTransaction"),
         (json!([user, {"blockNumber": "0x1"}]), "eth_getBalance eth_getTransactionCount eth_getCode"),
-        (json!([Address::ZERO, "0x1", "finalized"]), "eth_getStorageAt"),
+        (json!([Address::ZERO, "0x1", "finalized"]), "eth_getStorageAt flotilla_getNonce"),
         (json!([call, "latest", overrides]), "eth_call eth_estimateGas"),
         (json!([create, "pending"]), "eth_call eth_estimateGas eth_createAccessList"),
         (json!([create, "latest", tracer]), "debug_traceCall"),

@@ -1,0 +1,105 @@
+// Sends many calls at once from one account. Each has a nonce key to itself, so none waits for another or fails with it.
+
+import { bytesToBigInt, keccak256 } from "viem";
+import { callOf, declareChains, signerOf } from "./declare.mjs";
+import { deliver, settle } from "./deliver.mjs";
+import { DroppedError, RefusedError } from "./errors.mjs";
+import { LIFETIME_MS, expiryItem, finalityWatch, readClock } from "./expiry.mjs";
+import { read } from "./gateway.mjs";
+import { listing, randomBytes, unique, usualFee } from "./key.mjs";
+import { NEW_KEY_GAS, nextNonce, nonceKeyItem } from "./nonces.mjs";
+import { optionalNumber } from "./numbers.mjs";
+import { cached, defaultSignal, turns, unlessAborted } from "./waits.mjs";
+
+/** @import { Abi, Client, ContractFunctionArgs, ContractFunctionName, ContractFunctionParameters, LocalAccount, TransactionSerializable } from "viem" */
+/** @import { Call, DeclareOptions } from "./declare.mjs" */
+/** @import { Receipt } from "./errors.mjs" */
+/** @import { SendOptions } from "./send.mjs" */
+/** @import { Writing } from "./system.mjs" */
+/**
+ * @typedef {object} LifeOptions
+ * @property {number} [expiresInMs] The signed expiry, counted from the call. By default 30 s.
+ * @property {(error: unknown) => unknown} [onRefusal] Called once, as soon as a gateway refuses it. That is no proof.
+ */
+/** @typedef {Omit<SendOptions, "account" | "nonce" | "expiresAtMs"> & LifeOptions} KeyedOptions */
+/**
+ * @typedef {object} PoolOptions
+ * @property {number} [maxInFlight] How many sends may await their first answer. Further calls take turns. By default 1,024.
+ * @property {bigint} [firstKey] Keys count up from it. By default it is random, so that no other sender has them.
+ */
+/** @typedef {PoolOptions & Pick<DeclareOptions, "account"> & Omit<KeyedOptions, "signal">} SenderOptions */
+/** @typedef {{ key: bigint, nonce?: number }} Key Its nonce is read if it is not known. */
+
+/** How long the fee and the network's time are used before they are read again. */
+const FRESH_MS = 1000;
+
+/**
+ * @param {Client} client of the home chain @param {SenderOptions} [options] Those of `send` are defaults for every call.
+ */
+export function createSender(client, { account, maxInFlight = 1024, firstKey, ...defaults } = {}) {
+  const { chain, signer: given } = signerOf(client, account);
+  if (given.type !== "local") throw new TypeError("a sender needs a local account: a wallet chooses its own nonces");
+  if (!Number.isSafeInteger(maxInFlight) || maxInFlight < 1) throw new RangeError("maxInFlight must be at least 1");
+  /** @type {LocalAccount} */
+  const signer = given;
+  let unusedKey = optionalNumber("firstKey", firstKey) ?? bytesToBigInt(randomBytes()) + 1n;
+  if (unusedKey < 1n || unusedKey >= 2n ** 255n) throw new RangeError("firstKey must be from 1 to 2^255 - 1: key 0 is the account's own");
+
+  /** @type {Key[]} */
+  const free = [];
+  const [takeTurn, untilFinal] = [turns(maxInFlight), finalityWatch(client)];
+  const price = cached(FRESH_MS, () => read(client, "eth_gasPrice", []));
+  const clock = cached(FRESH_MS, () => readClock(client, defaultSignal()));
+
+  /**
+   * As `send`, with the same errors. After any but `UnknownOutcomeError`, the call will not take effect.
+   * @param {Call & KeyedOptions} parameters @returns {Promise<Receipt>}
+   */
+  async function send(parameters) {
+    const { chainId, expiresInMs, maxFeePerGas, onRefusal, onSigned, throwOnRevert, signal = defaultSignal(), ...call } = { ...defaults, ...parameters };
+    if (chainId !== undefined && Number(chainId) !== chain.id) throw new TypeError(`the call is for chain ${chainId}, but the client's is ${chain.id}`);
+    if (!call.to) throw new TypeError("a call with a nonce key needs `to`: create contracts with the plain `send`");
+    const [calledAt, lifetime] = [Date.now(), Number(optionalNumber("expiresInMs", expiresInMs) ?? LIFETIME_MS)];
+    const givenFee = optionalNumber("maxFeePerGas", maxFeePerGas);
+    const endTurn = await takeTurn(signal);
+    const held = free.pop() ?? { key: unusedKey++ };
+    /** What goes back to the pool. Once bytes are signed, their key stays out until their outcome is certain. @type {Key | undefined} */
+    let left = held;
+
+    async function signAndDeliver() {
+      const known = held.nonce ?? nextNonce(client, signer.address, held.key, "pending", signal);
+      const [fee, timeFrom, nonce] = await unlessAborted(signal, Promise.all([givenFee ?? price().then(usualFee), clock(), known]));
+      held.nonce = nonce;
+      const declared = await declareChains(client, { ...call, account: signer, maxFeePerGas: fee, signal });
+      const expiry = timeFrom(calledAt) + lifetime;
+      if (Date.now() >= expiry) throw Object.assign(new RefusedError({ cause: new Error("it expired before it was signed") }), { reason: "expired" });
+      const keyed = listing(listing(unique(declared, fee), expiryItem(BigInt(expiry))), nonceKeyItem(held.key), NEW_KEY_GAS);
+      const raw = await signer.signTransaction(/** @type {TransactionSerializable} */ ({ ...keyed, chainId: chain.id, nonce, maxFeePerGas: fee }));
+      left = undefined;
+      await onSigned?.({ raw, hash: keccak256(raw) });
+      // A callback's error must not pass for the send's.
+      const refused = (/** @type {unknown} */ error) => (endTurn(), queueMicrotask(() => onRefusal?.(error)));
+      const receipt = await deliver(client, { raw, signal }, { isResend: false, onRefusal: refused, untilFinal }).catch((error) => {
+        if (error instanceof RefusedError || error instanceof DroppedError) left = { key: held.key };
+        throw error;
+      });
+      left = { key: held.key, nonce: nonce + 1 };
+      return { raw, receipt };
+    }
+    const sent = await signAndDeliver().finally(() => (left && free.push(left), endTurn()));
+    return settle(client, sent, { abi: call.abi, throwOnRevert, signal });
+  }
+
+  /**
+   * That for a contract's function.
+   * @template {Abi} const abi
+   * @template {ContractFunctionName<abi, Writing>} name
+   * @template {ContractFunctionArgs<abi, Writing, name>} args
+   * @param {ContractFunctionParameters<abi, Writing, name, args> & Omit<KeyedOptions, "abi"> & { value?: bigint }} parameters
+   * @returns {Promise<Receipt>}
+   */
+  async function write(parameters) {
+    return send(callOf(/** @type {ContractFunctionParameters} */ (parameters)));
+  }
+  return { send, write };
+}
