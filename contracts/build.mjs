@@ -1,4 +1,5 @@
 // Compiles contracts/tidewater and contracts/genesis, each into its compiled.json, which the flotilla binary embeds.
+// That of contracts/makers is the artifact of its one contract, for a workload.
 // With --check it writes nothing, and exits 1 if one is stale. Run `npm ci` in tests/ first.
 // @ts-check
 
@@ -12,7 +13,7 @@ import { createRequire } from "node:module";
 /** @type {{ compile(input: string): string }} */
 const solc = createRequire(new URL("../tests/package.json", import.meta.url))("solc");
 /** Those in genesis have no constructors, so their code is kept as it runs. */
-const FOLDERS = { tidewater: "bytecode", genesis: "deployedBytecode" };
+const FOLDERS = { tidewater: "bytecode", genesis: "deployedBytecode", makers: "bytecode" };
 
 /** @param {URL} file @returns {string} */
 const read = (file) => readFileSync(file, "utf8").replaceAll("\r\n", "\n");
@@ -48,9 +49,11 @@ for (const [folder, kind] of Object.entries(FOLDERS)) {
     for (const { formattedMessage } of output.errors) console.error(formattedMessage);
     process.exit(1);
   }
+  const all = render(output, kind);
+  const text = folder === "makers" ? `${JSON.stringify(Object.values(JSON.parse(all))[0])}\n` : all;
   if (!process.argv.includes("--check")) {
-    writeFileSync(target, render(output, kind));
-  } else if (read(target) !== render(output, kind)) {
+    writeFileSync(target, text);
+  } else if (read(target) !== text) {
     console.error(`contracts/${folder}/compiled.json is stale: run \`node contracts/build.mjs\``);
     process.exit(1);
   }

@@ -67,6 +67,8 @@ violations! {
     8 SlowRefusal "slow-refusal": "Refusals for overload took over 100 ms, or over 2.1 s near a fault.",
     8 NoRetryTime "no-retry-time": "A refusal for overload did not say when to try again.",
     8 IgnoredPause "ignored-pause": "A transaction was sent and given a receipt while the network was paused.",
+    8 HeldUp "held-up": "A send that had its nonce key to itself was refused because of another send's nonce.",
+    8 PriorityShed "priority-shed": "With no fault, a priority call was refused for load or left to expire.",
     8 Collapsed "collapsed": "Offered more, the network served under 80% of its earlier rate, or under 25% of one class's.",
     8 NoRecovery "no-recovery": "Service had not returned 10 s after a surge, or by the end of the run.",
     9 UndeclaredChain "undeclared-chain": "A record shows a transaction on a chain that its signer did not declare.",

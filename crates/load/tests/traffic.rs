@@ -178,8 +178,8 @@ fn a_refused_nonce_is_used_again_first() {
     workload.users = 1;
     let mut lane = Traffic::new(workload.clone(), Population::of(&workload, false)).unwrap().lane(0, 1);
     let account = (0, lane.nth(4).unwrap().signed.home);
-    [3, 0, 1].into_iter().for_each(|nonce| lane.release_nonce(account, nonce));
-    lane.skip_nonces(account, 1);
+    [3, 0, 1].into_iter().for_each(|nonce| lane.release_nonce(account, 0, nonce));
+    lane.skip_nonces(account, 0, 1);
     assert_eq!(lane.take(3).map(|generated| generated.signed.nonce).collect::<Vec<_>>(), [1, 3, 5]);
 }
 

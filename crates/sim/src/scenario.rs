@@ -10,7 +10,7 @@ use flotilla_load::{Workload, workload::Target};
 use flotilla_log_server::server::Tuning;
 use flotilla_net::testing::specs;
 use flotilla_protocol::{
-    Params, Rules, Shard,
+    KeyStart, Params, Rules, Shard,
     cluster::{NodeSpec, Role},
 };
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus, seq::IndexedRandom};
@@ -191,7 +191,7 @@ impl Scenario {
             },
             flow_tuning: flow_tuning(&mut Random::seed_from_u64(seed.rotate_left(32))),
             has_archive: random.random_bool(0.5),
-            workload: workload(seed, params.chains, seconds, bottleneck.is_some(), random),
+            workload: workload(seed, &params, seconds, bottleneck.is_some(), random),
             wake: Duration::from_micros(pick(random, &[5, 50, 500])),
             counts_costs: false,
             plot: Plot {
@@ -270,7 +270,9 @@ fn spread_over_zones(nodes: &mut [NodeSpec]) {
     }
 }
 
-fn workload(seed: u64, chains: u8, seconds: u64, has_surge: bool, random: &mut Random) -> Workload {
+fn workload(seed: u64, params: &Params, seconds: u64, has_surge: bool, random: &mut Random) -> Workload {
+    // The generator starts each key at 0.
+    let (chains, uses_keys) = (params.chains, seed % 3 == 2 && params.key_start() == KeyStart::Zero);
     let users = pick(random, &[40, 400, 2_000]);
     let mut text =
         format!("name = \"seed-{seed}\"\nseed = {}\nchains = {chains}\nusers = {users}\n", seed >> 1);
@@ -290,8 +292,14 @@ fn workload(seed: u64, chains: u8, seconds: u64, has_surge: bool, random: &mut R
     let weights = [4, 4, 1, 2, 1, 4, 4, 4].map(|usual| usual * random.random_range(0..=2) + usual / 4);
     let total = f64::from(weights.iter().sum::<u32>());
     let entries = kinds.iter().zip(weights).filter(|(_, weight)| *weight > 0);
+    // A few keys for each user, and many for one account's token payments.
+    let keys = |kind: &str| match kind {
+        _ if !uses_keys || kind.contains("deploy") || kind.contains("arbitrage") => "",
+        r#"kind = "token_transfer""# => ", maker = true, keys = 64",
+        _ => ", keys = 2",
+    };
     let mix: String = entries
-        .map(|(kind, weight)| format!("{{ {kind}, share = {} }},", f64::from(weight) / total))
+        .map(|(kind, weight)| format!("{{ {kind}{}, share = {} }},", keys(kind), f64::from(weight) / total))
         .collect();
     let rate = random.random_range(15..=60);
     let rates = [rate, if has_surge { 800 } else { rate * random.random_range(1..=4) }, rate];

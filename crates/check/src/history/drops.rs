@@ -169,14 +169,14 @@ fn check_drops(case: Case<'_>) {
     for attempt @ Attempt { wait, .. } in
         history.attempts.iter().filter(|it| signers.contains(&it.wait.signer))
     {
-        by_nonce.entry((wait.signer, wait.home, wait.nonce)).or_default().push(attempt);
+        by_nonce.entry((wait.sender(), wait.nonce)).or_default().push(attempt);
     }
 
     let mut late = 0;
     for &(place, told) in &history.drops {
         let attempt @ Attempt { send: index, wait, .. } = &history.attempts[place];
         let (index, send) = (*index as usize, send_of(attempt));
-        let with_nonce = |nonce| by_nonce.get(&(wait.signer, wait.home, nonce)).into_iter().flatten();
+        let with_nonce = |nonce| by_nonce.get(&(wait.sender(), nonce)).into_iter().flatten();
         let is_rival = |other: &&Attempt| {
             let has_run =
                 send_of(other).fate().is_some() || history.first_receipt(other.send as usize).is_some();

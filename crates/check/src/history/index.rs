@@ -58,6 +58,7 @@ pub struct Attempt {
     /// An index into [`History::sends`].
     pub send: u32,
     pub wait: Wait,
+    pub is_priority: bool,
     /// It has had an answer other than its hash.
     has_heard: bool,
 }
@@ -90,6 +91,10 @@ pub struct History {
     pub receipts: usize,
     /// How long each refusal for overload took, by the second in which it was sent.
     pub overload_refusals: BTreeMap<Micros, Vec<u32>>,
+    /// The definite refusals of attempts that have a nonce key or are priority calls, with their causes.
+    pub refused_terms: HashMap<usize, String>,
+    /// When the attempts that have a nonce key got their hashes, which say that they have run.
+    pub keyed_hashes: HashMap<usize, Micros>,
     /// The attempts that were turned away with no word on earlier sends, and when.
     pub unscreened: Vec<(usize, Micros)>,
     /// The most that a send left behind its schedule, by the second in which it left.
@@ -162,6 +167,13 @@ impl Loader<'_> {
             Item::InDoubt(doubt) => match places.get(doubt.id) {
                 Some(attempt) => _ = self.history.in_doubt.insert(attempt, doubt),
                 None => unknown = unknown.or(Some(doubt.id)),
+            },
+            Item::Terms { id, key, is_priority } => match places.get(id) {
+                Some(attempt) => {
+                    let attempt = &mut self.history.attempts[attempt];
+                    (attempt.wait.key, attempt.is_priority) = (key, is_priority);
+                }
+                None => unknown = unknown.or(Some(id)),
             },
             Item::Head(head) => self.history.heads.push(head),
             Item::Finality(finality) => self.history.finalities.push(finality),
@@ -238,17 +250,23 @@ impl Loader<'_> {
         self.history.probe_ids.extend((class == Class::Probe).then_some((*place as usize, id)));
         let send = &mut sends[*place as usize];
         (send.sent, send.unrefused) = (send.sent.min(sent), send.unrefused.saturating_add(1));
-        self.history.attempts.push(Attempt { send: *place, wait, has_heard: false });
+        self.history.attempts.push(Attempt { send: *place, wait, is_priority: false, has_heard: false });
         self.history.attempts.len() - 1
     }
 
     fn add_answer(&mut self, attempt: usize, Answer { at, gateway, outcome, .. }: Answer) {
         let Self { history, ledger, tally, .. } = self;
-        let Attempt { send: index, wait, has_heard } = &mut history.attempts[attempt];
+        let Attempt { send: index, wait, has_heard, is_priority } = &mut history.attempts[attempt];
         let is_hash = matches!(&outcome, Outcome::Unknown(cause) if cause == history::HASH_ONLY);
         let is_first = !*has_heard;
         *has_heard |= !is_hash;
         wait.answer(at, &outcome);
+        history.keyed_hashes.extend((is_hash && wait.key != 0).then_some((attempt, at)));
+        if let Outcome::Refused(cause) = &outcome
+            && (wait.key != 0 || *is_priority)
+        {
+            history.refused_terms.insert(attempt, cause.clone());
+        }
         let (index, sent) = (*index as usize, wait.sent);
         let send = &mut history.sends[index];
         if let Outcome::Refused(cause) = &outcome
@@ -450,7 +468,12 @@ fn widen(mut item: Item, error: Micros) -> Item {
             earlier(start);
             [since, end].into_iter().for_each(later);
         }
-        Item::End { .. } | Item::Heavy(_) | Item::Redone { .. } | Item::Branch(_) | Item::Reader(_) => {}
+        Item::End { .. }
+        | Item::Heavy(_)
+        | Item::Redone { .. }
+        | Item::Branch(_)
+        | Item::Reader(_)
+        | Item::Terms { .. } => {}
     }
     item
 }

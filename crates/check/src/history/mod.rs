@@ -5,6 +5,7 @@ mod conditions;
 mod drops;
 mod finality;
 mod index;
+mod makers;
 mod outcomes;
 mod overload;
 mod probes;
@@ -67,6 +68,7 @@ pub fn judge(history: &History, ledger: &Ledger, evidence: &Evidence<'_>, tally:
         scope.spawn(|_| drops::check(case, &forks));
         scope.spawn(|_| resends::check(case, &forks));
         scope.spawn(|_| outcomes::check(case));
+        scope.spawn(|_| makers::check(case, evidence.params.key_start()));
         scope.spawn(|_| service::check(case));
         scope.spawn(|_| overload::check(case));
     });

@@ -85,7 +85,7 @@ fn judged_windows(case: Case<'_>) -> BTreeMap<Micros, Traffic> {
                 case.tally.judged("rates served", Coverage::of(Rigour::Unjudged, 1));
                 continue;
             }
-            Class::Hot => &mut traffic.hot,
+            Class::Hot | Class::Maker => &mut traffic.hot,
             Class::Cross => &mut traffic.cross,
             Class::Cold | Class::Other => &mut traffic.local,
         };
@@ -93,7 +93,7 @@ fn judged_windows(case: Case<'_>) -> BTreeMap<Micros, Traffic> {
         let receipted = case.history.first_receipt(index);
         let executed = receipted.is_some() || send.fate().is_some();
         *served = served.plus(Served { offered: 1, executed: executed.into() });
-        let receipted = receipted.filter(|_| send.class != Class::Hot);
+        let receipted = receipted.filter(|_| !matches!(send.class, Class::Hot | Class::Maker));
         waits.extend(receipted.map(|at| u32::try_from(at.saturating_sub(send.sent)).unwrap_or(u32::MAX)));
     }
     let finish = |(start, (traffic, mut waits)): (Micros, (Traffic, Vec<_>))| {

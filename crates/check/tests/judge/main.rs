@@ -3,6 +3,7 @@
 mod crossing;
 mod feeds;
 mod histories;
+mod makers;
 mod network;
 mod outcomes;
 mod overload;
@@ -32,6 +33,7 @@ fn every_violation_is_documented_and_planted() {
         include_str!("records.rs"),
         include_str!("feeds.rs"),
         include_str!("histories.rs"),
+        include_str!("makers.rs"),
         include_str!("outcomes.rs"),
         include_str!("signers.rs"),
         include_str!("overload.rs"),

@@ -20,6 +20,7 @@ mod import;
 mod index;
 mod keys;
 mod load;
+mod makers;
 mod missed_restore;
 mod next_release;
 mod operations;

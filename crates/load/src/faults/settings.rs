@@ -1,11 +1,33 @@
-//! Changes the network's settings, as `flotilla params set`, `pause` and `resume` do.
+//! Changes the network's settings and priority calls, as `flotilla params set`, `pause` and `resume` do.
 
-use super::{FaultError, Injector};
+use super::{FaultError, Injector, Operator};
 use crate::{
+    contracts::own_address,
     history::{Item, Micros},
-    workload::{Fault, NewParams},
+    workload::{Fault, Mix, NewParams, Workload},
 };
-use flotilla_log::Change;
+use alloy_primitives::keccak256;
+use flotilla_log::{Change, LogClient};
+use flotilla_protocol::PriorityCall;
+use std::collections::BTreeSet;
+
+impl Operator {
+    /// Names the workload's priority calls, if it has any.
+    pub(crate) async fn prioritise(&self, workload: &Workload) -> Result<(), FaultError> {
+        let call = |mix: &Mix| {
+            let (contract, signature) = mix.target().ok().filter(|_| mix.priority)?;
+            let selector = keccak256(signature).first_chunk()?.into();
+            Some(PriorityCall { chain: mix.chain?, address: own_address(contract), selector })
+        };
+        let calls = Vec::from_iter(BTreeSet::from_iter(workload.mixes().filter_map(call)));
+        if !calls.is_empty() {
+            LogClient::new(&self.net, self.cluster.clone())
+                .change_settings(&[Change::PriorityCalls(calls)])
+                .await?;
+        }
+        Ok(())
+    }
+}
 
 impl Injector<'_> {
     /// A pause is noted as applied once it surely holds, and as undone before it may not.

@@ -17,7 +17,7 @@ use std::{
 use zstd::bulk::{Compressor, Decompressor};
 
 const MAGIC: &[u8; 8] = b"FLOTHIST";
-const VERSION: u8 = 6;
+const VERSION: u8 = 7;
 /// Later versions only added kinds of item.
 const OLDEST_VERSION: u8 = 3;
 const EXTENSION: &str = "history";

@@ -4,8 +4,8 @@
 //! several machines, copy their files into one directory. Times count from an origin that all files of a
 //! run share, and a [`SendId`] is unique across them.
 //!
-//! Items are in no particular order, except that a [`Sent`] precedes every [`Answer`] to it, its [`Item::Heavy`] and its
-//! [`InDoubt`].
+//! Items are in no particular order, except that a [`Sent`] precedes every [`Answer`] to it, its [`Item::Heavy`], its
+//! [`Item::Terms`] and its [`InDoubt`].
 
 mod file;
 mod overload;
@@ -29,6 +29,8 @@ pub type Micros = u64;
 pub const NEVER: Micros = Micros::MAX;
 /// Names one signed transaction. Sending the same bytes again does not make a new one.
 pub type SendId = u64;
+/// Which of its account's nonce keys a send has. 0 is the account's own.
+pub type KeyNumber = u16;
 /// An index into [`Header::gateways`].
 pub type GatewayId = u16;
 
@@ -76,6 +78,12 @@ pub enum Item {
     InDoubt(InDoubt),
     Lapse(Lapse),
     Reader(ReaderNote),
+    /// For a send that has a nonce key or is a priority call. It comes before any answer.
+    Terms {
+        id: SendId,
+        key: KeyNumber,
+        is_priority: bool,
+    },
 }
 
 impl Item {
@@ -106,6 +114,7 @@ impl Item {
             | Self::Fault(_)
             | Self::End { .. }
             | Self::Heavy(_)
+            | Self::Terms { .. }
             | Self::Redone { .. }
             | Self::Branch(_)
             | Self::InDoubt(_)
@@ -157,6 +166,8 @@ pub enum Class {
     Cross,
     Cold,
     Other,
+    /// From the workload's maker, whatever else fits.
+    Maker,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! How long a send waited for its outcome, and whether a gap in its sender's nonces held it back.
 
-use super::{Micros, NEVER, NOT_SENT, Outcome, Sent, SignerDigest};
+use super::{KeyNumber, Micros, NEVER, NOT_SENT, Outcome, Sent, SignerDigest};
 use flotilla_protocol::Chain;
 use rayon::prelude::*;
 
@@ -9,6 +9,7 @@ use rayon::prelude::*;
 pub struct Wait {
     pub signer: SignerDigest,
     pub home: Chain,
+    pub key: KeyNumber,
     pub nonce: u32,
     pub sent: Micros,
     /// When its outcome arrived, or [`NEVER`].
@@ -27,6 +28,7 @@ impl Wait {
         Self {
             signer,
             home,
+            key: 0,
             nonce,
             sent,
             outcome: NEVER,
@@ -34,6 +36,11 @@ impl Wait {
             answered: false,
             spends_nonce: false,
         }
+    }
+
+    /// Whose nonce it has.
+    pub fn sender(&self) -> (SignerDigest, Chain, KeyNumber) {
+        (self.signer, self.home, self.key)
     }
 
     pub fn answer(&mut self, at: Micros, outcome: &Outcome) {
@@ -49,13 +56,13 @@ impl Wait {
         (self.answered, self.spends_nonce) = (true, spends_nonce);
     }
 
-    /// For each wait, when the last of its account's earlier nonces was sent by a transaction that spent it.
+    /// For each wait, when the last of its sender's earlier nonces was sent by a transaction that spent it.
     ///
     /// If that is after its own send, it waited behind a nonce that was refused. It is [`NEVER`] if such a
     /// gap stayed.
     pub fn gaps_closed<T: Sync>(all: &[T], wait_of: impl Fn(&T) -> &Self + Sync) -> Vec<Micros> {
         let wait = |place: &u32| wait_of(&all[*place as usize]);
-        let account = |place: &u32| (wait(place).signer, wait(place).home);
+        let account = |place: &u32| wait(place).sender();
         let mut order: Vec<u32> = (0..all.len() as u32).collect();
         order.par_sort_unstable_by_key(|place| (account(place), wait(place).nonce));
         let mut closed = vec![0; all.len()];

@@ -161,6 +161,9 @@ impl Fates {
             Item::Heavy(id) => {
                 places.get(id).into_iter().for_each(|place| fates.sends[place].is_heavy = true)
             }
+            Item::Terms { id, key, .. } => {
+                places.get(id).into_iter().for_each(|place| fates.sends[place].wait.key = key)
+            }
             Item::Redone { began, at } => fates.redos.push((began, at)),
             Item::Reader(_) => fates.readers.add(&item),
             Item::Fault(note) => fates.faults.push(note),

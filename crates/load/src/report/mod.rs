@@ -26,7 +26,7 @@ use std::{collections::BTreeMap, path::Path};
 
 const SECOND: Micros = 1_000_000;
 pub(crate) const WINDOW: Micros = 10 * SECOND;
-const CLASSES: [Class; 4] = [Class::Hot, Class::Cross, Class::Cold, Class::Other];
+const CLASSES: [Class; 5] = [Class::Hot, Class::Cross, Class::Cold, Class::Other, Class::Maker];
 
 /// The conditions under which a rate counts as held.
 const MAX_WARM_UP: Micros = 30 * SECOND;
@@ -207,7 +207,11 @@ impl Report {
             worst_window_p99_ms: windows.iter().map(|window| window.p99_ms).fold(0.0, f64::max),
             worst_steady_p99_ms: steady.fold(0.0, f64::max),
             warm_up_s: warm_up / SECOND,
-            classes: CLASSES.into_iter().map(|class| (class, class_report(class))).collect(),
+            classes: CLASSES
+                .into_iter()
+                .map(|class| (class, class_report(class)))
+                .filter(|(class, report)| *class != Class::Maker || report.sent > 0)
+                .collect(),
             final_ms: Percentiles::of_finality(sends),
             send_lag_ms: Percentiles::of_send_lag(sends),
             verifier_lag_slots_max: fates.verifier_lag.values().copied().max().unwrap_or(0),

@@ -28,7 +28,7 @@ impl Bystanders {
     pub(super) fn of(fates: &Fates) -> Self {
         let mut busy_until = HashMap::<SignerDigest, Micros>::default();
         let mut stands_by = |fate: &&Fate| {
-            let is_involved = fate.class == Class::Hot || fate.is_heavy;
+            let is_involved = matches!(fate.class, Class::Hot | Class::Maker) || fate.is_heavy;
             if is_involved {
                 let until = busy_until.entry(fate.wait.signer).or_default();
                 *until = fate.wait.outcome.max(*until);

@@ -23,7 +23,8 @@ const TEND_INTERVAL: Micros = 100_000;
 const IDLE: Micros = 10_000;
 
 /// The `first` lane also sends the probes and records reorg notices.
-pub fn drive(shared: Arc<Shared>, lane: Lane, first: bool) -> Result<(), RunError> {
+pub fn drive(shared: Arc<Shared>, mut lane: Lane, first: bool) -> Result<(), RunError> {
+    lane.run = shared.header.origin_unix_us;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let prober = first.then(|| Prober::new(&shared));
     runtime.block_on(keep_schedule(&shared, Session::new(shared.clone(), lane, first), prober))
@@ -94,6 +95,7 @@ fn send_due(shared: &Shared, session: &mut Session, now: Micros) {
     // As many are plain sends. The periods differ, so that only some of those are samples.
     let plain_every = (sample_every + 1).max(MIN_PLAIN_PERIOD);
     let mut sent = 0;
+    session.lane.unix_ms = Some((shared.header.origin_unix_us + now) / 1000);
     while sent < BURST && session.lane.next_due().is_some_and(|due| due <= now) {
         let Some(generated) = session.lane.next() else { break };
         if generated.id % sample_every == 0 {

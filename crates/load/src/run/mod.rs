@@ -131,6 +131,9 @@ pub async fn run(
     options.validate()?;
     let faults = if options.generator == 0 { crate::faults::expand(&traffic.workload) } else { Vec::new() };
     Operator::check_can_inject(options.operator.as_ref(), &faults)?;
+    if let Some(operator) = options.operator.as_ref().filter(|_| options.generator == 0) {
+        operator.prioritise(&traffic.workload).await?;
+    }
     let readers = readers::Share::new(&traffic.workload.readers, &options)?;
 
     let (urls, places, for_lanes) = (options.gateways.clone(), options.lanes(&traffic), traffic.clone());

@@ -53,7 +53,10 @@ pub fn lanes(
                 let address =
                     |user: &u32| traffic.users.all.get(*user as usize).map_or(prober, |user| user.address);
                 let nonces = http.nonces(chain, &users.iter().map(address).collect::<Vec<_>>())?;
-                users.into_iter().zip(nonces).for_each(|(user, next)| lane.skip_nonces((user, chain), next));
+                users
+                    .into_iter()
+                    .zip(nonces)
+                    .for_each(|(user, next)| lane.skip_nonces((user, chain), 0, next));
             }
         }
         Ok(lane)

@@ -48,6 +48,15 @@ impl Prober {
         let signed = lane.sign(PROBER, self.wallet, unsigned);
         shared.probes.push(id, &signed);
         let plan = if reject { Plan::Fail } else { Plan::Succeed };
-        Generated { id, scheduled, user: PROBER, class: Class::Probe, plan, signed }
+        Generated {
+            id,
+            scheduled,
+            user: PROBER,
+            class: Class::Probe,
+            plan,
+            signed,
+            key: 0,
+            is_priority: false,
+        }
     }
 }

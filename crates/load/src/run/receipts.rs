@@ -1,7 +1,7 @@
 //! Follows each receipt until it is final or revoked, and each revoked transaction until it has a new outcome.
 
 use crate::{
-    history::{GatewayId, Micros, SendId},
+    history::{GatewayId, KeyNumber, Micros, SendId},
     traffic::Account,
 };
 use alloy_primitives::{TxHash, map::HashMap};
@@ -18,6 +18,7 @@ pub struct Tracked {
     pub id: SendId,
     pub hash: TxHash,
     pub account: Account,
+    pub key: KeyNumber,
     pub nonce: u64,
 }
 

@@ -110,15 +110,18 @@ impl Session {
     pub fn send(
         &mut self,
         now: Micros,
-        Generated { id, scheduled, user, class, plan, signed }: Generated,
+        Generated { id, scheduled, user, class, plan, signed, key, is_priority }: Generated,
         method: Method,
     ) {
         self.items.push(signed.sent(id, class, plan, scheduled, now));
         self.items.extend((signed.gas_limit > HEAVY_GAS).then_some(Item::Heavy(id)));
-        let tracked = Tracked { id, hash: signed.hash, account: (user, signed.home), nonce: signed.nonce };
+        self.items.extend((key != 0 || is_priority).then_some(Item::Terms { id, key, is_priority }));
+        let tracked =
+            Tracked { id, hash: signed.hash, account: (user, signed.home), key, nonce: signed.nonce };
         if self.in_flight.len() >= MAX_IN_FLIGHT {
             self.answer(id, now, 0, Outcome::Unknown(crate::history::NOT_SENT.into()));
-            return self.lane.release_nonce(tracked.account, tracked.nonce);
+            self.lane.give_back_key(tracked.account, key);
+            return self.lane.release_nonce(tracked.account, key, tracked.nonce);
         }
         self.in_flight
             .insert(id, InFlight { tracked, raw: signed.raw, method, attempts: Attempts::default() });
@@ -237,6 +240,7 @@ impl Session {
             return self.failed(at, gateway, id, error);
         }
         self.hashed.seek(send.tracked);
+        self.lane.give_back_key(send.tracked.account, send.tracked.key);
         self.in_flight.remove(&id);
         self.answer(id, at, gateway, Outcome::Unknown(HASH_ONLY.into()));
         self.pursue(at);
@@ -245,12 +249,13 @@ impl Session {
     fn executed(&mut self, at: Micros, gateway: GatewayId, id: SendId, receipt: &WireReceipt) {
         if let Some(send) = self.in_flight.remove(&id) {
             self.shared.progress.receipts.fetch_add(1, Relaxed);
+            self.lane.give_back_key(send.tracked.account, send.tracked.key);
             self.received(at, gateway, send.tracked, receipt);
         }
     }
 
     fn dropped(&mut self, at: Micros, gateway: GatewayId, tracked: Tracked) {
-        self.lane.release_nonce(tracked.account, tracked.nonce);
+        self.lane.release_nonce(tracked.account, tracked.key, tracked.nonce);
         self.answer(tracked.id, at, gateway, Outcome::Dropped);
     }
 
@@ -302,14 +307,19 @@ impl Session {
             InDoubt { id, since: doubted.first, last: Asked { gateway, start: attempts.began, end: at } }
         });
         if let Answered::NonceUsed { next } = answered {
-            self.lane.skip_nonces(tracked.account, next);
+            self.lane.skip_nonces(tracked.account, tracked.key, next);
+            self.lane.give_back_key(tracked.account, tracked.key);
             // Had this very transaction used the nonce, the gateway would have given its receipt.
             self.in_flight.remove(&id);
         } else if !is_definite && !was_awaited {
             return;
         } else if is_definite || given_up.is_some() {
             self.items.extend(given_up.map(Item::InDoubt));
-            self.lane.release_nonce(tracked.account, tracked.nonce);
+            self.lane.release_nonce(tracked.account, tracked.key, tracked.nonce);
+            // One that is given up may still run, so its key stays busy.
+            if is_definite {
+                self.lane.give_back_key(tracked.account, tracked.key);
+            }
             self.in_flight.remove(&id);
         } else {
             self.retries.push_back((at + RETRY_DELAY, id));

@@ -364,7 +364,7 @@ fn a_gateway_that_gave_code_4_is_sent_the_transaction_until_it_has_an_outcome() 
 fn only_a_window_of_revoked_transactions_is_asked_after_and_oldest_first() {
     let (mut seeker, account) = (Seeker::default(), (0, Chain::new(1).unwrap()));
     (0..SEEK_WINDOW as u64 + 5)
-        .for_each(|id| seeker.seek(Tracked { id, hash: B256::ZERO, account, nonce: id }));
+        .for_each(|id| seeker.seek(Tracked { id, hash: B256::ZERO, account, key: 0, nonce: id }));
     let poll = |seeker: &mut Seeker, now| {
         let mut asked = Vec::new();
         seeker.poll(now, |sought| {

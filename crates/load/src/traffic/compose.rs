@@ -127,7 +127,7 @@ pub fn compose(
         _ if mix.may_revert => Plan::MayRevert,
         _ => Plan::Succeed,
     };
-    let cold = random.random_bool(phase.cold_share);
+    let cold = random.random_bool(phase.cold_share) && !mix.maker && !mix.priority;
     let mut composer = Composer { traffic, phase: &traffic.phases[turn.phase], turn, mix, random, signer };
     let mut unsigned = composer.transaction(plan == Plan::Fail);
     composer.spoil(&mut unsigned, plan);
@@ -135,6 +135,7 @@ pub fn compose(
         unsigned.after(Contract::Vault.address(), contracts::touchCall { slot: cold_keys.take(turn.home) });
     }
     let class = match () {
+        () if mix.maker => Class::Maker,
         () if mix.named_chain().is_some() => Class::Hot,
         () if mix.kind.is_cross() || !mix.declare.is_empty() => Class::Cross,
         () if cold => Class::Cold,

@@ -4,6 +4,7 @@
 //! that threads and machines can each send a part without sharing nonces.
 
 mod compose;
+mod keys;
 mod nonces;
 mod operation;
 mod prices;
@@ -15,12 +16,14 @@ pub use prices::{Position, Prices};
 pub use unsigned::{Signed, Unsigned};
 
 use crate::{
-    history::{Class, Micros, Plan, SendId},
+    history::{Class, KeyNumber, Micros, Plan, SendId},
     keys::{Signer, Wallet},
     population::{Population, User, Users},
-    workload::{Mistake, Workload},
+    workload::{Mistake, Mix, Workload},
 };
+use alloy_primitives::{U256, map::HashMap};
 use flotilla_protocol::Chain;
+use keys::Keys;
 use nonces::Nonces;
 use rand::{Rng, distr::Distribution};
 use schedule::{PhasePlan, Schedule, Turn};
@@ -56,6 +59,8 @@ pub struct Generated {
     pub class: Class,
     pub plan: Plan,
     pub signed: Signed,
+    pub key: KeyNumber,
+    pub is_priority: bool,
 }
 
 impl Traffic {
@@ -79,6 +84,9 @@ impl Traffic {
             schedule: Schedule::new(self.clone(), index, count).peekable(),
             cold: compose::ColdKeys::new(self, index, count),
             nonces: Nonces::default(),
+            keys: HashMap::default(),
+            run: 0,
+            unix_ms: None,
             signer: Signer::new((self.workload.seed, index, count)),
         }
     }
@@ -102,6 +110,11 @@ pub struct Lane {
     schedule: Peekable<Schedule>,
     cold: compose::ColdKeys,
     nonces: Nonces,
+    keys: HashMap<Account, Keys>,
+    /// Sets its nonce keys apart from those of earlier runs, so that they are new.
+    pub run: u64,
+    /// The time from which expiries count. Without it none is signed.
+    pub unix_ms: Option<u64>,
     signer: Signer,
 }
 
@@ -113,7 +126,21 @@ impl Lane {
 
     /// Signs the next transaction of the wallet that goes by `number`, which need not be a user's.
     pub fn sign(&mut self, number: u32, wallet: Wallet, unsigned: Unsigned) -> Signed {
-        let nonce = self.nonces.take((number, unsigned.home));
+        self.sign_with_key(number, 0, wallet, unsigned)
+    }
+
+    fn sign_with_key(
+        &mut self,
+        number: u32,
+        key: KeyNumber,
+        wallet: Wallet,
+        mut unsigned: Unsigned,
+    ) -> Signed {
+        if key != 0 {
+            unsigned = unsigned.with_key((U256::from(self.run) << 64usize | U256::from(key)).into());
+        }
+        let (nonces, name) = self.nonces_of((number, unsigned.home), key);
+        let nonce = nonces.take(name);
         unsigned.sign_for(
             self.traffic.base_fee.load(Relaxed),
             wallet,
@@ -124,13 +151,30 @@ impl Lane {
     }
 
     /// Lets the account's next transaction reuse a nonce that was not consumed.
-    pub fn release_nonce(&mut self, account: Account, nonce: u64) {
-        self.nonces.release(account, nonce);
+    pub fn release_nonce(&mut self, account: Account, key: KeyNumber, nonce: u64) {
+        let (nonces, name) = self.nonces_of(account, key);
+        nonces.release(name, nonce);
     }
 
     /// Tells the lane that the account has used every nonce below `next`.
-    pub fn skip_nonces(&mut self, account: Account, next: u64) {
-        self.nonces.skip_to(account, next);
+    pub fn skip_nonces(&mut self, account: Account, key: KeyNumber, next: u64) {
+        let (nonces, name) = self.nonces_of(account, key);
+        nonces.skip_to(name, next);
+    }
+
+    /// Tells the lane, once, that a transaction has its outcome.
+    pub fn give_back_key(&mut self, account: Account, key: KeyNumber) {
+        if key != 0 {
+            self.keys.entry(account).or_default().give_back(key);
+        }
+    }
+
+    /// Where a sequence is counted, and its name there.
+    fn nonces_of(&mut self, account: Account, key: KeyNumber) -> (&mut Nonces, Account) {
+        match key {
+            0 => (&mut self.nonces, account),
+            _ => (&mut self.keys.entry(account).or_default().nonces, (key.into(), account.1)),
+        }
     }
 }
 
@@ -139,10 +183,15 @@ impl Iterator for Lane {
 
     fn next(&mut self) -> Option<Generated> {
         let turn = self.schedule.next()?;
-        let (unsigned, class, plan) =
+        let (mut unsigned, class, plan) =
             compose::compose(&self.traffic, &turn, &mut self.cold, &mut self.signer);
-        let Turn { id, scheduled, user, .. } = turn;
-        let signed = self.sign(user, self.traffic.users.wallet(user), unsigned);
-        Some(Generated { id, scheduled, user, class, plan, signed })
+        let Turn { id, scheduled, user, home, .. } = turn;
+        let Mix { keys, expiry_ms, priority, .. } = self.traffic.workload.phases[turn.phase].mix[turn.mix];
+        if let Some((now, lifetime)) = self.unix_ms.zip(expiry_ms) {
+            unsigned = unsigned.expiring_at(now + lifetime);
+        }
+        let key = if keys == 0 { 0 } else { self.keys.entry((user, home)).or_default().take(keys) };
+        let signed = self.sign_with_key(user, key, self.traffic.users.wallet(user), unsigned);
+        Some(Generated { id, scheduled, user, class, plan, signed, key, is_priority: priority })
     }
 }

@@ -134,6 +134,7 @@ impl Iterator for Schedule {
                 }
             };
             let (mix, seed) = (plan.mix.sample(random), random.random());
+            let user = if phase.mix[mix].maker { traffic.workload.users - 1 } else { user };
             let sequence = plan.calls[mix].as_ref().map_or(0, |call| {
                 self.counters[call.counter] += 1;
                 self.counters[call.counter]

@@ -10,12 +10,16 @@ use alloy_eips::eip2930::{AccessList, AccessListItem};
 use alloy_primitives::{Address, B256, Bytes, TxHash, TxKind, U256, keccak256};
 use alloy_sol_types::SolCall;
 use flotilla_protocol::{
-    Chain, ChainIds, ChainSet, SYSTEM_ADDRESS, TX_GAS_CAP, Transaction, genesis::CREATE2_FACTORY,
+    Chain, ChainIds, ChainSet, EXPIRY_ADDRESS, SYSTEM_ADDRESS, TX_GAS_CAP, Transaction,
+    genesis::CREATE2_FACTORY, naming_nonce_key,
 };
 
 /// In wei a gas. Transactions offer this, unless the base fee is over half of it.
 const FEE_CAP: u128 = 10_000_000_000;
 const TIP: u128 = 1_000;
+/// An address in an access list, with one storage key.
+const ITEM_GAS: u64 = 4_300;
+const NEW_KEY_GAS: u64 = 20_000;
 
 #[derive(Clone, Debug)]
 pub struct Unsigned {
@@ -27,6 +31,8 @@ pub struct Unsigned {
     is_run: bool,
     /// Chains that the access list declares.
     pub listed: ChainSet,
+    /// The rest of the access list.
+    terms: Vec<AccessListItem>,
     pub gas: u64,
 }
 
@@ -80,6 +86,7 @@ impl Unsigned {
             creates: false,
             is_run: false,
             listed: ChainSet::EMPTY,
+            terms: Vec::new(),
             gas,
         }
     }
@@ -98,6 +105,18 @@ impl Unsigned {
 
     pub fn declaring(self, listed: ChainSet) -> Self {
         Self { listed, ..self }
+    }
+
+    /// Names a nonce key, and adds gas for a new one.
+    pub fn with_key(mut self, key: B256) -> Self {
+        self.terms.push(naming_nonce_key(key));
+        Self { gas: self.gas + ITEM_GAS + NEW_KEY_GAS, ..self }
+    }
+
+    pub fn expiring_at(mut self, unix_ms: u64) -> Self {
+        self.terms
+            .push(AccessListItem { address: EXPIRY_ADDRESS, storage_keys: vec![U256::from(unix_ms).into()] });
+        Self { gas: self.gas + ITEM_GAS, ..self }
     }
 
     /// Adds a last leg, and gas for it.
@@ -158,7 +177,7 @@ impl Unsigned {
             max_priority_fee_per_gas: TIP,
             to,
             value,
-            access_list: AccessList(declaration.into_iter().collect()),
+            access_list: AccessList(declaration.into_iter().chain(self.terms).collect()),
             input,
         };
         let signature = signer.sign(wallet.secret, transaction.signature_hash());

@@ -13,7 +13,7 @@ pub use validate::Mistake;
 pub(crate) use validate::{each, require, within};
 
 use crate::{
-    history::{GatewayId, Micros},
+    history::{GatewayId, KeyNumber, Micros},
     population::Deployment,
 };
 use flotilla_protocol::{Chain, ChainSet, MAX_CHAINS};
@@ -89,6 +89,13 @@ pub struct Mix {
     #[serde(default)]
     pub undeclared_share: f64,
     pub gas: Option<u64>,
+    /// Whether the last user sends them all.
+    #[serde(default)]
+    pub maker: bool,
+    /// The most nonce keys that a sender spreads them over. With none it uses its own nonces.
+    #[serde(default)]
+    pub keys: KeyNumber,
+    pub expiry_ms: Option<u64>,
     // The rest are for `call`.
     pub contract: Option<String>,
     pub chain: Option<Chain>,
@@ -100,6 +107,9 @@ pub struct Mix {
     pub declare: Vec<Chain>,
     #[serde(default)]
     pub may_revert: bool,
+    /// Whether the run makes it one of the network's priority calls.
+    #[serde(default)]
+    pub priority: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]

@@ -104,6 +104,8 @@ impl Workload {
             within("pool.chain", pool.chain.number(), 1..=self.chains)?;
             within("pool.index", pool.index, 0..=Pool::INDEXES - 1)?;
         }
+        require(mix.keys == 0 || mix.kind != Deploy, "keys", "a creation cannot have one")?;
+        within("expiry_ms", mix.expiry_ms.unwrap_or(1), 1..=86_400_000)?;
         if mix.kind == Call {
             return self.validate_call(mix);
         }
@@ -115,6 +117,7 @@ impl Workload {
             ("value", mix.value.is_some()),
             ("declare", !mix.declare.is_empty()),
             ("may_revert", mix.may_revert),
+            ("priority", mix.priority),
         ];
         of_calls.into_iter().try_for_each(|(key, given)| require(!given, key, "only a call takes it"))?;
         match (mix.gas, matches!(mix.kind, BurnGas | Tangle)) {
@@ -130,6 +133,8 @@ impl Workload {
         self.deployment.reaches(mix.target()?.0, mix.chain, self.all_chains())?;
         mix.gas.map_or(Ok(()), |gas| within("gas", gas, 21_000..=TX_GAS_CAP))?;
         mix.declare.iter().try_for_each(|chain| within("declare", chain.number(), 1..=self.chains))?;
+        let is_plain = mix.chain.is_some() && mix.fail_share + mix.undeclared_share == 0.0;
+        require(!mix.priority || is_plain, "priority", "it needs `chain`, and no planned failures")?;
         let spare = mix.declare.len() + 1 < self.chains.into();
         require(mix.undeclared_share == 0.0 || spare, "undeclared_share", "`declare` leaves no chain for it")
     }
