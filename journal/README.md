@@ -118,6 +118,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Proving that a transaction is unknown](proved-null.md)
 - [Each shard's holder gets only its own keys](extracts.md)
 - [A chain node's CPU](seal-work.md)
+- [What is left to cut in chain nodes and verifiers](chain-and-verifier-profile.md)
 - [Witness design](witness-design.md)
 - [Verifying the largest slot](large-slots.md)
 - [What a signature costs, and paying less](signatures.md)

@@ -11,7 +11,7 @@ With 512 chain nodes on rented machines, a cold read took 9 ms at the median, 29
 
 ## What each change gains
 
-The figures are from a model in `crates/view/tests/relays.rs`: the real reader and relays on a paused clock, with 46,000 keys a second. A message takes 1 ms and a random extra, and each node stalls for 1.5% of the time, for 30 ms on average. I chose those before seeing the real figures above, which the first row matches. The model has no CPU, disks or witnesses. Each row is one run, and runs differ by about 2 ms in the tail.
+The figures are from a model in `crates/view/tests/relays.rs`: the real reader and relays on a paused clock, with 46,000 keys a second. A message takes 1 ms and a random extra, and each node stalls for 1.5% of the time, for 30 ms on average. I chose those before seeing this run, and the first row is close to it. The model has no CPU, disks or witnesses. Each row is one run, and runs differ by about 2 ms in the tail.
 
 | | p50 | p99 | p99.8 | The builder's requests a second |
 |---|---|---|---|---|
