@@ -126,6 +126,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [A faster plain machine that owes nothing to the engine](code-in-blocks.md)
 - [Verifying from outside](outside-verification.md)
 - [Auditors and attesters with no state](stateless-attesters.md)
+- [What an attester with no state must see before it signs](attesters-and-the-archive.md)
 
 ## Gateways and clients
 

@@ -24,3 +24,14 @@ and waiting would let one wrong clock stop the network. Most machines drifting t
 `up` vouched for its own clock at every start, so a clock that was a year ahead moved that network's time for good. No disk tells this from a year's stop. It now vouches for a gap of up to a day. For a longer one it prints both dates and waits for `vouch --time`, unless it was started with `--vouch-time`. A suspension needs neither, since the time since boot confirms it.
 
 The test is `up_asks_before_a_jump_of_over_a_day_and_makes_a_shorter_one`. A clock that is under a day ahead is still believed, which stays a known issue. After a reboot, one machine with one clock sees the same in both cases. A stored boot id would tell them apart only within one boot, and a wrong time zone, the usual cause, comes with a boot.
+
+## A second attempt at what is left
+
+| Option | Why it is no fix |
+|---|---|
+| Believe only a gap of an hour, as a planned network does | The same error stays, for a shorter span, and every morning's `up` would need a vouch. |
+| Require the kernel's flag that the clock is synchronised | Containers and virtual machines often lack it with a right clock, and it stays set for a while after a manual step. |
+| Ask the archive's server or Ethereum for the time | Under `up` both are usually the same machine. |
+| Go on from the last timestamp, and never jump | Deadlines that passed during the stop would be honoured. |
+
+With one clock there is no second witness. Networks on several machines have the voters' clocks.

@@ -1,4 +1,4 @@
-// What strangers did to a chain before its dump, and a network that dies while its exports are ahead of its archive.
+// What strangers did to a chain before its dump, what attesters ask of an archive, and a network that dies while its exports are ahead of its archive.
 // @ts-check
 
 import assert from "node:assert/strict";

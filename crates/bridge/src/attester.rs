@@ -101,7 +101,7 @@ impl Attester {
     }
 
     fn record(&self) -> Result<(Slot, B256)> {
-        self.history.furthest().map(|furthest| (furthest.slot, furthest.hash))
+        self.history.furthest()
     }
 
     /// What a final slot's checkpoint is if no exit is owed.

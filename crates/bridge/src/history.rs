@@ -37,8 +37,8 @@ pub trait History: Send + Sync {
     fn newest(&self) -> Result<Sealed>;
 
     /// The newest that it can ever sign, while no node runs. A restore must keep it.
-    fn furthest(&self) -> Result<Sealed> {
-        self.newest()
+    fn furthest(&self) -> Result<(Slot, RecordHash)> {
+        self.newest().map(|newest| (newest.slot, newest.hash))
     }
 
     fn slot(&self, slot: Slot) -> Result<Sealed>;

@@ -20,11 +20,16 @@ impl FromStr for Key {
 }
 
 impl Key {
+    /// From a hash of a secret.
+    pub fn derived(digest: B256) -> Self {
+        Self(SecretKey::from_secret_bytes(digest.0).expect("one hash in 2^128 is no key"))
+    }
+
     pub fn address(&self) -> Address {
         recover_signer(&self.sign(B256::ZERO), B256::ZERO).expect("its own signature is valid")
     }
 
-    pub(crate) fn sign(&self, digest: B256) -> Signature {
+    pub fn sign(&self, digest: B256) -> Signature {
         let signature = RecoverableSignature::sign_ecdsa_recoverable(Message::from_digest(digest.0), &self.0);
         let (parity, bytes) = signature.serialize_compact();
         Signature::from_bytes_and_parity(&bytes, u8::from(parity) == 1)

@@ -36,7 +36,7 @@ mod watch;
 pub use abi::{BRIDGE, COIN, HOME, RESERVE};
 pub use archived::Archived;
 pub use attester::Attester;
-pub use audit::Audit;
+pub use audit::{Audit, Custody, Witnesses};
 pub use backing::Backing;
 pub use config::{Config, Version};
 pub use deployment::{Deployment, Terms, deploy};
@@ -160,7 +160,7 @@ pub enum Error {
     Disputed,
     #[error("this attester had not yet seen an exit at slot {0}. Ask for a later one")]
     Unwatched(Slot),
-    #[error("this attester has not verified the exports after slot {0}, and may yet sign them")]
+    #[error("this attester has not verified the archive's records after slot {0}, and may yet sign them")]
     Unverified(Slot),
     #[error("the gateway's proof does not lead to this attester's root")]
     FalseProof,

@@ -31,6 +31,16 @@ impl Curfew {
         }
     }
 
+    pub(crate) fn notice(self) -> Option<&'static str> {
+        match self {
+            Self::Off | Self::After(_) => None,
+            Self::BridgeOnly => {
+                Some("the bridge's checkpoints are late, so it takes only deliveries and withdrawals")
+            }
+            Self::Total => Some("the bridge's portal is frozen, so it takes no transaction"),
+        }
+    }
+
     pub(crate) fn bars(self, transaction: &Transaction, ids: ChainIds) -> bool {
         match self {
             Self::Off | Self::After(_) => false,

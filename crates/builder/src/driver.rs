@@ -46,6 +46,7 @@ pub struct Driver {
     pub fetcher: Fetcher,
     pub workers: Workers,
     pub intake: Arc<Intake>,
+    pub ready: flotilla_net::Ready,
     pub standing: watch::Sender<Standing>,
     pub window: watch::Sender<RangeInclusive<Slot>>,
     /// From the follower. The thread ends when this closes.
@@ -92,6 +93,7 @@ impl Driver {
             }
             if now >= reported + REPORT_INTERVAL {
                 self.sequencer.report();
+                self.ready.set_notice(self.sequencer.curfew().notice());
                 reported = now;
             }
         }
@@ -221,6 +223,7 @@ mod tests {
         let [(follower, events), (gateway, submissions), (shards, answers)] = [ANSWERS; 3].map(mpsc::channel);
         let standing = watch::Sender::new(sequencer.standing(Instant::now()));
         let mut driver = Driver {
+            ready: Default::default(),
             fetcher: Fetcher::new(
                 Shards::new(&node.net, &nodes.nodes.cluster),
                 shards.clone(),

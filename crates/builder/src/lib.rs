@@ -214,6 +214,7 @@ async fn serve(
     };
     let router = log.serve_bodies(router);
     let stopped = spawn_execution_thread(Driver {
+        ready: node.ready.clone(),
         sequencer,
         runner: Runner { runtime: Handle::current(), alarm, log, loader, faults, standing },
         run: None,

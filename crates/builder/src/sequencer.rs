@@ -145,6 +145,10 @@ impl Sequencer {
         self.head.curfew = curfew;
     }
 
+    pub fn curfew(&self) -> crate::Curfew {
+        self.head.curfew()
+    }
+
     pub fn tune(&mut self, tuning: Tuning) {
         (self.head.tuning, self.head.pace) = (tuning, Pace::new(tuning));
     }

@@ -1,10 +1,10 @@
 //! Which archives a cluster's config names, and giving them their ids.
 
 use crate::{cluster_dir::ClusterDir, local::LOOPBACK};
-use anyhow::{Result, ensure};
-use flotilla_archive::{Archive, ArchiveError, Location, S3Keys, check_distinct, init};
+use anyhow::{Context, Result, ensure};
+use flotilla_archive::{Archive, ArchiveError, Folder, Location, S3Keys, check_distinct, init};
 use flotilla_protocol::{
-    RecordHeader,
+    Params, RecordHeader,
     cluster::{Cluster, ConfigError, MAX_ARCHIVES},
 };
 
@@ -95,4 +95,17 @@ pub async fn upgraded_config(dir: &ClusterDir) -> Result<Cluster> {
         dir.save_config(&cluster)?;
     }
     Ok(cluster)
+}
+
+/// Any copy of an archive, for a reader that holds what it gives to hashes. The URL need not have an id.
+pub async fn open_copy(url: &str, params: &Params) -> Result<Archive> {
+    let location = Location::parse(url)?;
+    let url = if location.id.is_some() {
+        url.into()
+    } else {
+        let id = Folder::open(url, S3Keys::from_env())?.get("id").await;
+        let id = id.with_context(|| format!("cannot read {url} as an archive"))?;
+        location.url_with_id(String::from_utf8_lossy(&id).trim())
+    };
+    Ok(Archive::open(&[url], S3Keys::from_env(), params)?)
 }

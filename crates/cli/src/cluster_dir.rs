@@ -211,7 +211,29 @@ impl ClusterDir {
             }
         }
         flotilla_net::write_keys_after(&self.keys(), holders, &read_revocations(&self.revocations_file())?)?;
-        self.save_config(cluster)
+        self.save_config(cluster)?;
+        self.name_publisher()
+    }
+
+    pub fn publisher_key(&self) -> Result<flotilla_bridge::Key> {
+        Ok(flotilla_bridge::Key::derived(Identity::load(&self.keys(), OPERATOR)?.derive("publisher").into()))
+    }
+
+    /// Keeps `publisher` in a bridge's config in step with the operator's key.
+    pub fn name_publisher(&self) -> Result<()> {
+        let cluster = self.cluster()?;
+        let is_named = cluster.publisher.is_some();
+        if !(cluster.bridge || is_named) || !self.holds_key_of(OPERATOR) {
+            return Ok(());
+        }
+        let publisher = Some(self.publisher_key()?.address());
+        if is_named && publisher != cluster.publisher {
+            eprintln!(
+                "config.toml has a new `publisher`. Copy it to each attester and restart that, since it still believes \
+                 the old operator's key."
+            );
+        }
+        self.update_config(&Cluster { publisher, ..cluster })
     }
 
     /// Writes the config, and keys only for its nodes from `first` on. An older node's may be absent because it is revoked.

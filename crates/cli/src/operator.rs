@@ -4,10 +4,10 @@ use crate::cluster_dir::ClusterDir;
 use anyhow::Result;
 use flotilla_log::LogClient;
 use flotilla_net::{Network, OPERATOR, control::Probe};
-use flotilla_protocol::cluster::{Cluster, NodeSpec};
+use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
 use futures::future::join_all;
 use serde::Serialize;
-use std::{fmt, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -43,6 +43,14 @@ impl Operator {
             (node, state)
         }))
         .await
+    }
+
+    /// What each builder says of its bridge's curfew.
+    pub async fn curfews(&self) -> BTreeMap<&str, String> {
+        let asked = self.cluster.with_role(Role::Builder).map(async |node| {
+            Some((&*node.name, self.net.peer(node).call(&Probe, PROBE_TIMEOUT).await.ok()?.notice?))
+        });
+        join_all(asked).await.into_iter().flatten().collect()
     }
 
     /// Why a node in this state is not ready, if it says.

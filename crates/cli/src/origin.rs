@@ -225,6 +225,7 @@ impl Blueprint<'_> {
             state: origin.state.clone(),
             fault_injection,
             bridge: origin.bridge,
+            publisher: None,
             quotas,
             nodes,
         };

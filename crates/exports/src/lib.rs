@@ -6,15 +6,17 @@
 
 mod envelope;
 mod feed;
+mod horizon;
 mod past;
 mod publisher;
 mod store;
 mod tip;
 
 pub use feed::Feed;
+pub use horizon::Horizon;
 pub use past::{Past, Words, genesis_roots};
 pub use publisher::Publisher;
-pub use store::{Exports, GenesisFiles};
+pub use store::{Exports, GenesisFiles, Published};
 pub use tip::{FailedEntry, Tip, Touched, Verified, Wrong};
 
 use flotilla_archive::ArchiveError;
@@ -39,6 +41,8 @@ pub enum Error {
     Gap(u64),
     #[error("the export of slot {slot} is no longer kept: they begin at slot {first}")]
     Expired { slot: u64, first: u64 },
+    #[error("the export of slot {0} and the archive have different records or roots")]
+    Unlike(u64),
     #[error("the saved progress is damaged, or is another network's")]
     Progress,
     #[error(transparent)]

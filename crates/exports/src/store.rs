@@ -4,13 +4,18 @@
 //! |---|---|
 //! | `genesis.json`, `population.json` | the files of those names |
 //! | `params.json` | the network's parameters. It is written after those |
-//! | `slots/<slot>` | a final record, its roots and its witnesses, in an [envelope](crate::envelope) |
+//! | `slots/<slot>` | a final record, its roots, its witnesses and a publisher's signature, in an [envelope](crate::envelope) |
 //! | `first/<slot>` | nothing. The highest names the first slot that is kept, and is written before any below it is deleted |
 
 use crate::{Error, Result, envelope, in_thread};
+use alloy_primitives::{Address, B256, Signature};
 use bytes::Bytes;
 use flotilla_archive::{Folder, S3Keys};
-use flotilla_protocol::{Chain, MAX_CHAINS, Params, Record, Slot, codec::DecodeError};
+use flotilla_protocol::{
+    Chain, MAX_CHAINS, Params, Record, Slot,
+    codec::{self, DecodeError},
+    recover_signer,
+};
 use flotilla_verifier::{Export, RootPair, Trusted};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,13 +28,24 @@ const POPULATION: &str = "exports/population.json";
 const SLOTS: &str = "exports/slots";
 const FIRST: &str = "exports/first";
 
-type Stored = (BTreeMap<Chain, RootPair>, Record, BTreeMap<Chain, Vec<Bytes>>);
+type Stored = (BTreeMap<Chain, RootPair>, Record, BTreeMap<Chain, Vec<Bytes>>, Bytes);
 
 /// Cheap to clone.
 #[derive(Clone)]
 pub struct Exports {
     folder: Arc<Folder>,
     pub params: Params,
+    sign: Option<Arc<dyn Fn(B256) -> Signature + Send + Sync>>,
+}
+
+pub struct Published {
+    pub export: Export,
+    /// Who has signed that its record is final, and so all before it.
+    pub publisher: Option<Address>,
+}
+
+fn finality_digest(record: &Record) -> B256 {
+    codec::digest("final record", &record.header.hash())
 }
 
 #[derive(Clone)]
@@ -60,14 +76,19 @@ async fn params_in(folder: &Folder) -> Result<Option<Params>> {
 impl Exports {
     /// Those of a network that the caller knows. It contacts nothing.
     pub fn of(url: &str, keys: Option<S3Keys>, params: Params) -> Result<Self> {
-        Ok(Self { folder: Folder::open(url, keys)?.into(), params })
+        Ok(Self { folder: Folder::open(url, keys)?.into(), params, sign: None })
     }
 
     /// Takes the store's word for which network it has.
     pub async fn open(url: &str, keys: Option<S3Keys>) -> Result<Self> {
         let folder = Folder::open(url, keys)?;
         let params = params_in(&folder).await?.ok_or_else(|| Error::NoExports(folder.name().into()))?;
-        Ok(Self { folder: folder.into(), params })
+        Ok(Self { folder: folder.into(), params, sign: None })
+    }
+
+    /// Signs what it stores.
+    pub fn signing(self, sign: impl Fn(B256) -> Signature + Send + Sync + 'static) -> Self {
+        Self { sign: Some(Arc::new(sign)), ..self }
     }
 
     /// Whether a publisher has begun here. Fails if it was another network's.
@@ -97,21 +118,29 @@ impl Exports {
 
     /// `None` only if the store says that it has none. It is not verified.
     pub async fn get(&self, slot: Slot) -> Result<Option<Export>> {
+        Ok(self.published(slot).await?.map(|it| it.export))
+    }
+
+    pub(crate) async fn published(&self, slot: Slot) -> Result<Option<Published>> {
         let name = name_in(SLOTS, slot);
         let Some(bytes) = find(&self.folder, &name).await? else { return Ok(None) };
         match in_thread(move || envelope::unwrap::<Stored>(&bytes)).await? {
-            Some(Ok((roots, record, witnesses))) if record.header.slot() == slot => Ok(Some(Export {
-                trusted: Trusted::new(&record, self.params.clone(), roots),
-                record,
-                witnesses,
-            })),
+            Some(Ok((roots, record, witnesses, signature))) if record.header.slot() == slot => {
+                let signature = Signature::from_raw(&signature).ok();
+                let publisher = signature.and_then(|it| recover_signer(&it, finality_digest(&record)));
+                let trusted = Trusted::new(&record, self.params.clone(), roots);
+                Ok(Some(Published { export: Export { trusted, record, witnesses }, publisher }))
+            }
             Some(Err(cause @ DecodeError::Version(_))) => Err(Error::Format(name, cause)),
             _ => Err(Error::Damaged(name)),
         }
     }
 
     pub async fn put(&self, Export { trusted, record, witnesses }: Export) -> Result<()> {
-        let (name, stored): (_, Stored) = (name_in(SLOTS, trusted.slot), (trusted.roots, record, witnesses));
+        let signature = self.sign.as_ref().map(|sign| sign(finality_digest(&record)).as_bytes());
+        let signature = signature.map_or(Bytes::new(), |it| Bytes::copy_from_slice(&it));
+        let name = name_in(SLOTS, trusted.slot);
+        let stored: Stored = (trusted.roots, record, witnesses, signature);
         Ok(self.folder.put(&name, in_thread(move || envelope::wrap(&stored)).await?.into()).await?)
     }
 
@@ -134,11 +163,6 @@ impl Exports {
     /// Every slot that has an object.
     pub async fn slots(&self) -> Result<BTreeSet<Slot>> {
         self.numbers_in(SLOTS).await
-    }
-
-    /// Whether any later slot has an object.
-    pub async fn has_after(&self, slot: Slot) -> Result<bool> {
-        Ok(self.folder.has_after(SLOTS, &name_in(SLOTS, slot)).await?)
     }
 
     /// The first slot that is kept.

@@ -21,6 +21,8 @@ pub struct Health {
     /// Resident memory of the whole process.
     pub memory_bytes: u64,
     pub pid: u32,
+    #[serde(default)]
+    pub notice: Option<String>,
 }
 
 /// Silently cuts the node off from all others, though not from the operator. It replaces any earlier
@@ -161,7 +163,8 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
             async move {
                 let answer = readiness.ask().await;
                 let (ready, reason) = (answer.is_ok(), answer.err().flatten());
-                Health { ready, reason, cpu_time, memory_bytes, pid: std::process::id() }
+                let notice = readiness.notice().map(String::from);
+                Health { ready, reason, cpu_time, memory_bytes, pid: std::process::id(), notice }
             }
         })
         .route_operator(move |Isolate { duration }| {

@@ -13,6 +13,7 @@ use crate::{
 use flotilla_protocol::{
     Params, RecordHeader,
     cluster::{Cluster, NodeSpec, Role},
+    codec,
 };
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PKCS_ED25519};
 use rustls::{
@@ -264,6 +265,8 @@ fn certificates(pem: &str) -> Result<[CertificateDer<'static>; 2], KeyError> {
 pub struct Identity {
     pub(crate) holder: Caller,
     serial: Serial,
+    /// The hash of its private key.
+    seed: [u8; 32],
     pub(crate) client: Arc<ClientConfig>,
     pub(crate) server: Arc<ServerConfig>,
 }
@@ -272,6 +275,11 @@ impl Identity {
     /// Loads what [`write_keys`] wrote for a node's name or for [`OPERATOR`].
     pub fn load(dir: &Path, name: &str) -> Result<Self, KeyError> {
         Self::from_pem(&read(dir, name)?)
+    }
+
+    /// A secret for another purpose, which changes when this key is replaced.
+    pub fn derive(&self, purpose: &'static str) -> [u8; 32] {
+        codec::digest(purpose, &self.seed).0
     }
 
     pub fn is_among(&self, revocations: &Revocations) -> bool {
@@ -297,7 +305,7 @@ impl Identity {
 
     pub fn from_pem(pem: &str) -> Result<Self, KeyError> {
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes()).map_err(invalid)?;
-        let [own, root] = certificates(pem)?;
+        let ([own, root], seed) = (certificates(pem)?, codec::hash_bytes(key.secret_der()).0);
         let (holder, serial) =
             Caller::of_certificate(&own).ok_or_else(|| invalid("it does not name a Flotilla node"))?;
 
@@ -327,6 +335,6 @@ impl Identity {
             .with_root_certificates(roots)
             .with_client_auth_cert(vec![own], key)
             .map_err(invalid)?;
-        Ok(Self { holder, serial, client: client.into(), server: server.into() }.speaking("", VERSIONS))
+        Ok(Self { holder, serial, seed, client: client.into(), server: server.into() }.speaking("", VERSIONS))
     }
 }

@@ -46,6 +46,7 @@ pub fn cluster(params: Params, nodes: Vec<NodeSpec>) -> Cluster {
         state: None,
         fault_injection: true,
         bridge: false,
+        publisher: None,
         quotas: Default::default(),
         nodes,
     }

@@ -27,6 +27,9 @@ pub struct Cluster {
     /// Genesis has a bridge, so a builder needs `bridge.json`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub bridge: bool,
+    /// Who signs exports. It follows from the operator's key.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub publisher: Option<alloy_primitives::Address>,
     #[serde(default, skip_serializing_if = "crate::Quotas::is_empty")]
     pub quotas: crate::Quotas,
     pub nodes: Vec<NodeSpec>,

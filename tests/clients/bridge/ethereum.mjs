@@ -14,6 +14,7 @@ import { survivesFaults } from "./faults.mjs";
 import { forge } from "./forge.mjs";
 import { ATTESTERS, BINARY, COIN, DIR, accountOf, allDelivered, anvil, attested, balance, bridge, config, deposit, ethereum, flotilla, messages, mined, newKey, ownerKey, portal, without } from "./network.mjs";
 import { PROVIDER, linkTo, provider } from "./provider.mjs";
+import { answers } from "./spares.mjs";
 import { checkpoint, pass, refusesPayments, takesPayments } from "./waits.mjs";
 
 const HOUR = 3600;
@@ -186,8 +187,13 @@ test("while checkpoints are hours late, the network takes only deliveries and wi
   await allDelivered();
   await flotilla("bridge", "withdraw", "--chain", 2, "--amount", 5, ...flags);
   assert.ok(await refusesPayments());
+  const status = () => flotilla("status", "--dir", DIR);
+  await eventually(async () => /^curfew +builder-0: the bridge's checkpoints are late/m.test(await status()));
+  const { metrics } = JSON.parse(readFileSync(join(DIR, "cluster.json"), "utf8")).nodes.find((/** @type {{ name: string }} */ { name }) => name === "builder-0");
+  await answers(metrics.replace("/metrics", "/ready"), /^ready, but the bridge's checkpoints are late/);
   await portal.write("unpause", []);
   await eventually(takesPayments);
+  await eventually(async () => !/curfew/.test(await status()));
 });
 
 test("attesters sign no checkpoint while the portal is paused", async () => {

@@ -29,6 +29,6 @@ export function during(t, ...args) {
 /** Starts an attester that the portal does not know, and gives its URL. @param {TestContext} t @param {string} name @param {string[]} flags */
 export async function another(t, name, ...flags) {
   const [{ file }, port] = [await newKey(), sparePort()];
-  during(t, "bridge", "attest", "--dir", DIR, "--data-dir", join(DIR, name), "--key", file, "--port", `${port}`, ...flags);
+  during(t, "bridge", "attest", ...(flags.includes("--dir") ? [] : ["--dir", DIR]), "--data-dir", join(DIR, name), "--key", file, "--port", `${port}`, ...flags);
   return `http://127.0.0.1:${port}`;
 }

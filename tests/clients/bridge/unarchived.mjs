@@ -2,15 +2,37 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { cpSync, existsSync, renameSync } from "node:fs";
+import { cpSync, existsSync, readFileSync, readdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { maxUint256, toHex } from "viem";
+import { maxUint256 } from "viem";
 import { FAUCET, GATEWAY, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
-import { ATTESTERS, COIN, DIR, Token, allDelivered, anvil, balance, bridge, contract, deposit, ethereum, faultyNode, flotilla, kill, listToken, newKey, portal } from "./network.mjs";
+import { ATTESTERS, COIN, DIR, Token, allDelivered, anvil, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, kill, listToken, newKey, portal } from "./network.mjs";
 import { another, answers, get } from "./spares.mjs";
 import { checkpoint, wait } from "./waits.mjs";
+
+/** @param {number} slot */
+const padded = (slot) => `${slot}`.padStart(12, "0");
+
+/** The folder of an archive's records. @param {string} archive */
+const folderOf = (archive) => readdirSync(archive).find((name) => name.length === 64) ?? assert.fail();
+
+const newestSigned = async () => Number(await answers(`${config.attesters[0]}/slot`, /^\d+$/));
+
+/** Gives other attesters the time in which the network's own sign twenty slots. */
+async function aWhile() {
+  const start = await newestSigned();
+  await eventually(async () => (await newestSigned()) > start + 20);
+}
+
+/** What an attester is given, with one line of the config replaced. @param {string} name @param {string} key @param {string} value */
+function dirWith(name, key, value) {
+  const dir = join(DIR, "..", name);
+  for (const file of ["bridge.json", "genesis.json", "population.json"]) cpSync(join(DIR, file), join(dir, file));
+  writeFileSync(join(dir, "config.toml"), readFileSync(join(DIR, "config.toml"), "utf8").replace(new RegExp(`^${key} = .*$`, "m"), `${key} = "${value}"`));
+  return dir;
+}
 
 /** @param {{ token: import("viem").Hex, archive: string, exports: string }} network genesis has the token's wrapped form, with no storage */
 export function testUnarchived({ token, archive, exports }) {
@@ -25,40 +47,91 @@ export function testUnarchived({ token, archive, exports }) {
     assert.equal(await balance(2, token, FAUCET.address), 10n);
   });
 
-  test("an attester tells a restore of all that it may yet sign", async (t) => {
-    const [copy, stuckAt] = [join(DIR, "../exports"), 3];
-    const stuck = await faultyNode(t, (method) => (method === "flotilla_getSlot" ? rpc(1, method, toHex(stuckAt)) : undefined), (path) => new URL(path, GATEWAY).href);
-    /** @param {string} root @param {number} slot */
-    const place = (root, slot) => join(root, "exports/slots", `${slot}`.padStart(12, "0"));
-    /** @param {number} slot */
-    const publish = async (slot) => {
-      await eventually(() => existsSync(place(exports, slot)));
-      cpSync(place(exports, slot), place(copy, slot));
-    };
-    for (const slot of [1, 2, 3, 4, 5, 7]) await publish(slot);
-    const url = await another(t, "behind", "--exports", `file://${copy}`, "--gateway", stuck);
+  /** A copy of the archive, which has no records until it is given some. @param {string} name */
+  async function emptyCopy(name) {
+    const [copy, folder] = [join(DIR, "..", name), folderOf(archive)];
+    const place = (/** @type {number} */ slot, root = copy) => join(root, folder, `${padded(slot)}.record`);
+    await eventually(() => existsSync(place(12, archive)));
+    cpSync(join(archive, "id"), join(copy, "id"));
+    /** @param {number[]} slots */
+    function give(...slots) {
+      for (const slot of slots) {
+        cpSync(place(slot, archive), place(0));
+        renameSync(place(0), place(slot));
+      }
+    }
+    return { copy, place, give };
+  }
+
+  test("an attester tells a restore of all that it may yet sign, though no publisher has stored that", async (t) => {
+    const [{ copy, give }, few] = [await emptyCopy("stopped"), join(DIR, "../exports")];
+    await eventually(async () => (await newestSigned()) >= 3);
+    for (const name of [1, 2, 3].map(padded)) cpSync(join(exports, "exports/slots", name), join(few, "exports/slots", name));
+    give(1, 2, 3, 4, 5, 7);
+    const dir = dirWith("stopped-dir", "archive", `file://${copy}?id=${readFileSync(join(copy, "id"), "utf8").trim()}`);
+    const url = await another(t, "behind", "--exports", `file://${few}`, "--dir", dir);
     await answers(`${url}/slot`, /^3$/);
     assert.match(await get(`${url}/record`), /may yet sign them/);
-    await publish(6);
+    give(6);
     await answers(`${url}/record`, /^\[7,/);
     assert.equal(await get(`${url}/slot`), "3");
   });
 
-  test("users leave with the exports, if the last checkpoint's slot was never archived", async () => {
+  test("while its gateway is silent, an attester signs only what the config's publisher has", async (t) => {
+    let isSilent = true;
+    const gateway = await faultyNode(t, () => assert.ok(!isSilent), (path) => new URL(path, GATEWAY).href);
+    const flags = ["--exports", `file://${exports}`, "--gateway", gateway];
+    const wary = await another(t, "wary", ...flags, "--dir", dirWith("other-publisher", "publisher", FAUCET.address));
+    await answers(`${await another(t, "believing", ...flags)}/checkpoint/5`, /signature/);
+    await aWhile();
+    assert.equal(await answers(`${wary}/slot`, /./), "0");
+    isSilent = false;
+    await answers(`${wary}/checkpoint/5`, /signature/);
+  });
+
+  test("an attester signs only what its archive has whole, and stops if the state can no longer be made from that", async (t) => {
+    const { copy, place, give } = await emptyCopy("copy");
+    give(1, 2, 3, 4);
+    writeFileSync(place(4), readFileSync(place(4)).subarray(0, -1));
+    // Four slots of 250 ms.
+    const url = await another(t, "custodian", "--exports", `file://${exports}`, "--archive", `file://${copy}`, "--check-days", "0.000011");
+    await answers(`${url}/slot`, /^3$/);
+    await aWhile();
+    assert.equal(await get(`${url}/slot`), "3");
+    rmSync(place(2));
+    give(4, 5, 6, 7, 8, 9, 10, 11, 12);
+    await answers(`${url}/slot`, /^8$/);
+    await aWhile();
+    assert.equal(await get(`${url}/slot`), "8");
+    give(2);
+    await answers(`${url}/slot`, /^12$/);
+  });
+
+  test("losing every disk while the archive is behind leaves a network that can be restored, and users who can leave", async () => {
     const [user, token] = [await newKey(), await listToken(0)];
-    renameSync(archive, `${archive}-away`);
+    const before = await newestSigned();
     await deposit(COIN, 10n ** 18n, 2, user.address);
     await deposit(token, 500n, 2, user.address);
     await allDelivered();
     const hash = await flotilla("bridge", "withdraw", "--chain", 2, "--token", token, "--amount", 200, ...user.flags);
     const [, , withdrawals] = await bridge.read("summary");
     await eventually(async () => (await checkpoint())[3] === withdrawals);
+    renameSync(archive, `${archive}-away`);
+    const { finalSlot } = await rpc(1, "flotilla_getStatus");
+    await eventually(() => existsSync(join(exports, "exports/slots", padded(Number(finalSlot) + 20))));
 
     const pids = pidsOf("");
     for (const pid of pids) process.kill(pid, "SIGKILL");
     await eventually(() => pids.every((pid) => !existsSync(`/proc/${pid}`)));
-    await kill(["publisher", "relayer", ...ATTESTERS]);
     renameSync(`${archive}-away`, archive);
+    rmSync(join(DIR, "data"), { recursive: true });
+    for (const url of config.attesters) await answers(`${url}/record`, /^\[/);
+    assert.match(await flotilla("restore", "--dir", DIR), /restored to slot/);
+
+    // The exports make up for records that the archive has lost.
+    await kill(["publisher", "relayer", ...ATTESTERS]);
+    const folder = join(archive, folderOf(archive));
+    for (const name of readdirSync(folder)) if (parseInt(name) > before || name === "shards") rmSync(join(folder, name), { recursive: true });
     await flotilla("bridge", "ping", ...user.flags);
     await wait(8);
     const [escape, claim] = [["escape", "--chain", 2, "--token", token], ["claim", hash]].map((args) => ["bridge", ...args, "--archive", `file://${archive}`, ...user.flags]);

@@ -3,7 +3,10 @@
 //! It watches a few keys: the bridge's storage, and the accounts that have signed exits. The first slot that touches one
 //! shows what it has held since its watch began. If none does, a proof from anyone shows the same.
 
+mod custody;
 mod notes;
+
+pub use custody::Custody;
 
 use crate::{
     BRIDGE, Deployment, Error, HOME, Result,
@@ -16,12 +19,12 @@ use crate::{
 };
 use alloy_eips::BlockNumberOrTag::Finalized;
 use alloy_primitives::{Address, Bytes};
-use flotilla_exports::{Feed, Tip, Touched, Verified};
+use flotilla_exports::{Feed, Published, Tip, Touched, Verified};
 use flotilla_protocol::{
-    Account, Chain, Key, MAX_SHARD_BITS, Params, Shard, Slot, Transaction, Value, genesis::Genesis,
+    Account, Chain, Key, MAX_SHARD_BITS, Params, RecordHash, Shard, Slot, Transaction, Value,
+    genesis::Genesis,
 };
 use flotilla_trie::combine;
-use flotilla_verifier::Export;
 use notes::{Notes, Standing, Watched};
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, convert::Infallible, path::Path, sync::Arc, thread, time::Duration};
@@ -34,14 +37,20 @@ pub struct Audit {
     notes: Notes,
     params: Params,
     contract: Contract,
-    /// Its proofs need no trust. Its word can only hold signatures back.
-    gateway: String,
-    /// Only to see whether there is more to verify.
-    exports: Feed,
+    witnesses: Witnesses,
+    custody: Custody,
     first: Slot,
     tip: Mutex<Tip>,
     watches: Mutex<Watches>,
     standing: Mutex<Standing>,
+}
+
+/// Whose word shows that a record is final. A bucket's does not, since whoever can write to it can make a valid fork.
+pub struct Witnesses {
+    /// It also gives proofs, which need no trust.
+    pub gateway: String,
+    /// Its signature counts while the gateway is silent.
+    pub publisher: Option<Address>,
 }
 
 struct Watches {
@@ -62,7 +71,7 @@ impl Deployment {
         if posted.served < posted.delivered {
             return Err(Error::NoStart("it owes an exit, whose failed entry this attester would not see"));
         }
-        let tip = Tip::claimed_by(&feed.wait_for(params.first_block.nearest_slot(number))?);
+        let tip = Tip::claimed_by(&feed.wait_for(params.first_block.nearest_slot(number))?.export);
         let is_posted = tip.header.hash() == hash && tip.state_roots() == posted.state_roots;
         is_posted.then_some(tip).ok_or(Error::NoStart("the export of its slot differs from it"))
     }
@@ -74,8 +83,8 @@ impl Audit {
         dir: &Path,
         genesis: &Genesis,
         params: Params,
-        gateway: String,
-        exports: Feed,
+        witnesses: Witnesses,
+        custody: Custody,
         start: impl FnOnce() -> Result<Tip, E>,
     ) -> Result<Self, E> {
         let (notes, contract) = (Notes::open(dir, params.clone())?, Contract::of(genesis, &params));
@@ -84,6 +93,7 @@ impl Audit {
             None => {
                 let (tip, mut batch) = (start()?, notes.batch());
                 batch.reach(tip.slot(), &tip);
+                batch.checked(&custody.first_check(tip.slot()));
                 for (&place, &word) in contract.account.storage.iter().filter(|_| tip.slot() == 0) {
                     batch.value(HOME, &Key::Storage(BRIDGE, place), 0, &Value::word(word));
                 }
@@ -92,13 +102,20 @@ impl Audit {
         };
         let standing = Mutex::new(notes.standing()?);
         let watches = Mutex::new(Watches { accounts: notes.watched()?.into(), begun: tip.slot() });
-        Ok(Self { notes, params, contract, gateway, exports, first, tip: Mutex::new(tip), watches, standing })
+        let tip = Mutex::new(tip);
+        Ok(Self { notes, params, contract, witnesses, custody, first, tip, watches, standing })
     }
 
     /// Blocks until the store fails, or an export that it needs is gone for good.
     pub fn follow(self: Arc<Self>, mut feed: Feed) -> Result<Infallible> {
         let audit = self.clone();
         thread::spawn(move || repeat("compare the exports with the gateway", || audit.compare()));
+        let audit = self.clone();
+        let check = move || {
+            let tip = audit.tip.lock().clone();
+            audit.custody.check_if_due(&audit.notes, &tip)
+        };
+        thread::spawn(move || repeat("make the state from the archive", check));
         loop {
             let slot = self.tip.lock().slot() + 1;
             match self.add(&feed.wait_for(slot)?) {
@@ -112,7 +129,7 @@ impl Audit {
         }
     }
 
-    fn add(&self, export: &Export) -> Result<()> {
+    fn add(&self, Published { export, publisher }: &Published) -> Result<()> {
         let before = self.tip.lock().clone();
         let (slot, mut batch) = (before.slot() + 1, self.notes.batch());
         let watched = {
@@ -135,17 +152,25 @@ impl Audit {
             }
         }
         failed.iter().for_each(|entry| batch.failure(slot, entry));
+        if let Some(publisher) = publisher.filter(|it| Some(*it) == self.witnesses.publisher) {
+            batch.signed(publisher, slot);
+        }
         batch.reach(self.first, &tip);
         batch.commit()?;
         *self.tip.lock() = tip;
         Ok(())
     }
 
-    /// Whoever can write to the exports can make up a valid history that is not the final one. So a slot is released
-    /// once the gateway has it as final too, or fails to answer.
+    /// The newest slot that the publisher has signed.
+    fn signed(&self) -> Result<Slot> {
+        let signed = self.notes.signed()?.filter(|(signer, _)| Some(*signer) == self.witnesses.publisher);
+        Ok(signed.map_or(0, |(_, slot)| slot))
+    }
+
+    /// A slot is released once the gateway has it as final too. If that fails to answer, the publisher's word stands in.
     fn compare(&self) -> Result<()> {
         let (gateway, tip, before) =
-            (connect(&self.gateway, HOME), self.tip.lock().slot(), *self.standing.lock());
+            (connect(&self.witnesses.gateway, HOME), self.tip.lock().slot(), *self.standing.lock());
         let theirs = gateway.slot(Finalized).and_then(|newest| match self.number(tip) {
             own if own < newest.slot.to() => gateway.slot(own.into()),
             _ => Ok(newest),
@@ -162,7 +187,7 @@ impl Audit {
                 }
             }
             Err(_) if before.is_disputed => {}
-            Err(_) => after.released = tip,
+            Err(_) => after.released = before.released.max(self.signed()?.min(tip)),
         }
         if after != before {
             let mut batch = self.notes.batch();
@@ -179,7 +204,8 @@ impl Audit {
 
     fn newest_released(&self) -> Result<Slot> {
         let Standing { released, is_disputed } = *self.standing.lock();
-        if is_disputed { Err(Error::Disputed) } else { Ok(released.max(self.first)) }
+        let limit = self.custody.limit(&self.notes.checked()?);
+        if is_disputed { Err(Error::Disputed) } else { Ok(released.clamp(self.first, limit)) }
     }
 
     /// The slot that has this number, if it may be signed.
@@ -216,7 +242,8 @@ impl Audit {
         if let Some(value) = self.noted(chain, &key, since, slot)? {
             return Ok(value);
         }
-        let witnesses = witnesses_from(&connect(&self.gateway, chain), self.number(tip.slot()), key)?;
+        let witnesses =
+            witnesses_from(&connect(&self.witnesses.gateway, chain), self.number(tip.slot()), key)?;
         let value = proven(chain, &witnesses, key, &tip).ok_or(Error::FalseProof)?;
         let mut batch = self.notes.batch();
         batch.value(chain, &key, since, &value);
@@ -254,10 +281,12 @@ impl History for Audit {
         self.sealed(self.newest_released()?)
     }
 
-    /// Once its gateway is silent it signs whatever it has verified, and it goes on verifying with no node.
-    fn furthest(&self) -> Result<Sealed> {
-        let tip = self.tip.lock().slot();
-        if self.exports.has_after(tip)? { Err(Error::Unverified(self.number(tip))) } else { self.sealed(tip) }
+    /// It goes on verifying and releasing slots with no node.
+    fn furthest(&self) -> Result<(Slot, RecordHash)> {
+        let tip = self.tip.lock().header.clone();
+        let unverified = Error::Unverified(self.number(tip.slot()));
+        let last = self.custody.horizon.after(tip)?.ok_or(unverified)?;
+        Ok((self.number(last.slot()), last.hash()))
     }
 
     fn slot(&self, number: Slot) -> Result<Sealed> {

@@ -4,13 +4,15 @@
 //! |---|---|
 //! | `t` | The store's version, the first slot, and the [`Tip`] |
 //! | `g` | [`Standing`] |
+//! | `p` | The publisher, and the newest slot that it has signed |
+//! | `c` | [`Checked`] |
 //! | `s`, slot | [`Sealed`] |
 //! | `v`, chain, path, slot | A key's value from the end of that slot, until its next row |
 //! | `w`, chain, path | An account that is watched, and the slot since whose end it has been |
 //! | `f`, hash | A failed entry, and its slot |
 
 use crate::{Error, Result, history::Sealed};
-use alloy_primitives::TxHash;
+use alloy_primitives::{Address, TxHash};
 use fjall::{Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode};
 use flotilla_exports::{FailedEntry, Tip};
 use flotilla_protocol::{Chain, Key, Params, Slot, Value, codec};
@@ -29,6 +31,14 @@ pub struct Standing {
     /// The newest slot that may be signed. It never falls, since a restore relies on it.
     pub released: Slot,
     pub is_disputed: bool,
+}
+
+/// The last slot whose whole state was made from an archive.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Checked {
+    pub slot: Slot,
+    /// `None` if only a checkpoint's signers have done so.
+    pub archive: Option<String>,
 }
 
 pub struct Notes {
@@ -83,6 +93,14 @@ impl Notes {
         Ok(self.get(b"g")?.unwrap_or_default())
     }
 
+    pub fn signed(&self) -> Result<Option<(Address, Slot)>> {
+        self.get(b"p")
+    }
+
+    pub fn checked(&self) -> Result<Checked> {
+        self.get(b"c")?.ok_or(Error::DamagedNotes)
+    }
+
     pub fn sealed(&self, slot: Slot) -> Result<Option<Sealed>> {
         self.get(&slot_key(slot))
     }
@@ -129,6 +147,14 @@ impl Batch<'_> {
 
     pub fn standing(&mut self, standing: Standing) {
         self.put(b"g".into(), &standing);
+    }
+
+    pub fn signed(&mut self, publisher: Address, slot: Slot) {
+        self.put(b"p".into(), &(publisher, slot));
+    }
+
+    pub fn checked(&mut self, checked: &Checked) {
+        self.put(b"c".into(), checked);
     }
 
     pub fn watch(&mut self, (chain, key): (Chain, Key), since: Slot) {

@@ -76,7 +76,11 @@ fn verify_all(args: &Args, dir: Option<ClusterDir>, exports: Exports) -> Result<
     eprintln!("Verifying the network whose genesis is {genesis}, after slot {}.", number(tip.slot()));
     loop {
         let slot = tip.slot() + 1;
-        let export = if args.follow { feed.wait_for(slot).map(Some) } else { feed.unless_past_end(slot) };
+        let export = if args.follow {
+            feed.wait_for(slot).map(|it| Some(it.export))
+        } else {
+            feed.unless_past_end(slot)
+        };
         let Some(export) = export.context("not checked")? else { return Ok(()) };
         let place = || format!("slot {}", number(slot));
         tip = match tip.verify(&export, |_, _| false) {

@@ -11,11 +11,11 @@ use crate::{
 use anyhow::{Result, ensure};
 use flotilla_archive::{Archive, S3Keys};
 use flotilla_exports::{Error, Exports, GenesisFiles, Past, Publisher};
+use flotilla_protocol::Params;
 use flotilla_verifier::Sources;
 use std::{path::PathBuf, time::Duration};
 use tokio::{runtime::Handle, time::sleep};
 
-const DAY_MS: f64 = 86_400_000.0;
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -36,10 +36,14 @@ pub struct Args {
     scratch: Option<PathBuf>,
 }
 
-fn days(text: &str) -> Result<f64> {
+pub fn days(text: &str) -> Result<f64> {
     let days: f64 = text.parse()?;
     ensure!(days > 0.0 && days <= 100_000.0, "it must be above 0, and at most 100000");
     Ok(days)
+}
+
+pub fn slots_in(days: f64, params: &Params) -> u64 {
+    (days * 86_400_000.0 / params.slot_ms as f64).ceil() as u64
 }
 
 pub async fn run(Args { dir, to, keep_days, from, scratch }: Args) -> Result<()> {
@@ -47,8 +51,7 @@ pub async fn run(Args { dir, to, keep_days, from, scratch }: Args) -> Result<()>
     super::node::start_logging();
     let operator = Operator::open(&dir)?;
     let (params, sources) = (&operator.cluster.params, Sources::new(&operator.net, operator.cluster.clone()));
-    let (kept_slots, scratch) =
-        ((keep_days * DAY_MS / params.slot_ms as f64).ceil() as u64, scratch::or_default(scratch));
+    let (kept_slots, scratch) = (slots_in(keep_days, params), scratch::or_default(scratch));
     let from = from.map(|number| recorded_slot(params, number)).transpose()?;
     // These must fail now, and not when there is a gap.
     dir.check_genesis()?;
@@ -58,7 +61,14 @@ pub async fn run(Args { dir, to, keep_days, from, scratch }: Args) -> Result<()>
     let past = past.map(|archive| Past::new(archive, params.clone(), genesis, scratch, Handle::current()));
 
     create_destination(&to)?;
-    let exports = Exports::of(&to, S3Keys::from_env(), params.clone())?;
+    let key = dir.publisher_key()?;
+    if crate::bridged::has_bridge(&dir) && operator.cluster.publisher != Some(key.address()) {
+        tracing::warn!(
+            "attesters sign nothing while their gateway is silent, until their config.toml has publisher = \"{}\"",
+            key.address()
+        );
+    }
+    let exports = Exports::of(&to, S3Keys::from_env(), params.clone())?.signing(move |it| key.sign(it));
     let paths = dir.genesis_files();
     let files = GenesisFiles {
         genesis: files::read(&paths.genesis)?.into(),

@@ -90,6 +90,9 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) ->
         files::write(&path, authority.reissue(&holder, revocations.least(&listed))?)?;
         dir.let_in(name)?;
         println!("its new key is {}", path.display());
+        if name == OPERATOR {
+            dir.name_publisher()?;
+        }
     }
     Ok(taken)
 }

@@ -165,6 +165,7 @@ mod tests {
             state: None,
             fault_injection: false,
             bridge: false,
+            publisher: None,
             quotas: Default::default(),
             nodes,
         }

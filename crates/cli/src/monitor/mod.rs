@@ -43,7 +43,10 @@ pub async fn serve(node: &Node, recorder: PrometheusHandle) -> Result<()> {
     let (ready, scraped) = (node.ready.clone(), recorder.clone());
     let readiness = move || async move {
         match ready.ask().await {
-            Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+            Ok(()) => {
+                let notice = ready.notice().map_or_else(String::new, |notice| format!(", but {notice}"));
+                (StatusCode::OK, format!("ready{notice}\n"))
+            }
             Err(reason) => {
                 let reason = reason.map_or_else(String::new, |reason| format!(": {reason}"));
                 (StatusCode::SERVICE_UNAVAILABLE, format!("not ready{reason}\n"))

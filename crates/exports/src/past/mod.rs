@@ -114,7 +114,7 @@ impl Past {
         Self { archive, exports: None, params, source, genesis, scratch, runtime, part_bytes: PART_BYTES }
     }
 
-    /// A slot is published before it is archived, so the archive of a network that has died may lack the last ones.
+    /// For an archive that has lost records, or a copy that lacks the last ones.
     pub fn with_exports(self, exports: Option<Exports>) -> Self {
         Self { exports, ..self }
     }
@@ -151,6 +151,19 @@ impl Past {
             Ok(witness(shard.bits, &sections, accesses.of(shard)).into())
         };
         Shard::all(chain, roots.len().ilog2() as u8).zip(roots).map(prove).collect()
+    }
+
+    /// Makes all of the state after a slot, which must have these roots.
+    pub fn check(&self, slot: Slot, roots: &[B256]) -> Result<()> {
+        self.params.all_chains().iter().zip(roots).try_for_each(|(chain, &root)| {
+            let (whole, nothing) = (Shard { chain, bits: 0, index: 0 }, Accesses::reading(&[]));
+            despite_damage(&mut Passed::new(), |passed| self.sections(whole, slot, root, &nothing, passed))
+                .map(drop)
+        })
+    }
+
+    pub fn archive(&self) -> &Archive {
+        &self.archive
     }
 
     fn sections(

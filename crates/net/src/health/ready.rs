@@ -14,6 +14,7 @@ type Conditions = BTreeMap<&'static str, Option<String>>;
 pub struct Ready {
     conditions: watch::Sender<Conditions>,
     questions: watch::Sender<Questions>,
+    notice: watch::Sender<Option<&'static str>>,
     /// Each receiver is a drain that a stop waits for.
     pub(super) is_stopping: watch::Sender<bool>,
 }
@@ -70,6 +71,15 @@ impl Ready {
         let conditions = self.conditions.borrow();
         let unmet = conditions.iter().filter_map(|(name, why)| Some(format!("[{name}] {}", why.as_ref()?)));
         unmet.reduce(|all, next| format!("{all}; {next}"))
+    }
+
+    /// What an operator should know of a node, though it does its job.
+    pub fn notice(&self) -> Option<&'static str> {
+        *self.notice.borrow()
+    }
+
+    pub fn set_notice(&self, notice: Option<&'static str>) {
+        self.notice.send_replace(notice);
     }
 
     /// Makes [`Self::ask`] wait for a `check` that begins after the question. Questions share checks.

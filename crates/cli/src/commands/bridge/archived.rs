@@ -1,9 +1,9 @@
 //! `--archive`, for the commands that take money out when no node runs.
 
 use super::Signer;
-use crate::{cluster_dir::GenesisSource, scratch};
-use anyhow::{Context, Result};
-use flotilla_archive::{Archive, Folder, Location, S3Keys};
+use crate::{archives, cluster_dir::GenesisSource, scratch};
+use anyhow::Result;
+use flotilla_archive::S3Keys;
 use flotilla_bridge::{Archived, Deployment, Key};
 use flotilla_exports::{Exports, Past};
 use std::path::PathBuf;
@@ -29,9 +29,8 @@ impl FromArchive {
         crate::commands::node::start_logging();
         // It lasts as long as the command.
         let runtime = Box::leak(Box::new(Runtime::new()?)).handle();
-        let (dir, urls) = (&signer.dir, [runtime.block_on(with_id(url))?]);
-        let params = dir.cluster()?.params;
-        let archive = Archive::open(&urls, S3Keys::from_env(), &params)?;
+        let (dir, params) = (&signer.dir, signer.dir.cluster()?.params);
+        let archive = runtime.block_on(archives::open_copy(&url, &params))?;
         let genesis = GenesisSource(dir.clone(), runtime.clone());
         let exports = self.exports.map(|url| Exports::of(&url, S3Keys::from_env(), params.clone()));
         let past =
@@ -39,15 +38,4 @@ impl FromArchive {
                 .with_exports(exports.transpose()?);
         Ok((deployment.with_archive(Some(Archived::new(past, &dir.genesis()?, params))), key))
     }
-}
-
-/// Any copy will do, since what it gives is held to the checkpoint.
-async fn with_id(url: String) -> Result<String> {
-    let location = Location::parse(&url)?;
-    if location.id.is_some() {
-        return Ok(url);
-    }
-    let id = Folder::open(&url, S3Keys::from_env())?.get("id").await;
-    let id = id.with_context(|| format!("cannot read {url} as an archive"))?;
-    Ok(location.url_with_id(String::from_utf8_lossy(&id).trim()))
 }

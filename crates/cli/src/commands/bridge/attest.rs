@@ -2,17 +2,18 @@
 
 use super::Signer;
 use crate::{
+    archives,
     bridged::{self, read_hex},
-    cluster_dir::ClusterDir,
-    commands::{follow, import, node},
+    cluster_dir::{ClusterDir, GenesisSource},
+    commands::{follow, import, node, publish},
     export_rpc::Gateway,
     local::LOOPBACK,
     scratch,
 };
 use anyhow::{Context, Result, ensure};
-use flotilla_archive::S3Keys;
-use flotilla_bridge::{Attester, Audit, Deployment, Followed, History, Imports};
-use flotilla_exports::{Exports, Feed, Tip, genesis_roots};
+use flotilla_archive::{Archive, S3Keys};
+use flotilla_bridge::{Attester, Audit, Custody, Deployment, Followed, History, Imports, Witnesses};
+use flotilla_exports::{Exports, Feed, Horizon, Past, Tip, genesis_roots};
 use flotilla_follower::{Follower, Scope, Store};
 use flotilla_protocol::{Chain, Params};
 use futures::{FutureExt, future::LocalBoxFuture};
@@ -44,7 +45,13 @@ pub struct Args {
     /// At the first start, trust the portal's last payable checkpoint and go on from there, and not from genesis
     #[arg(long, requires = "exports", conflicts_with = "follower_port")]
     from_checkpoint: bool,
-    /// A directory with room for one chain's genesis, at the first start [default: $TMPDIR, or /var/tmp]
+    /// Sign only slots that this copy of the archive has [default: the archives in DIR/config.toml]
+    #[arg(long, value_name = "URL", requires = "exports", conflicts_with = "follower_port")]
+    archive: Option<String>,
+    /// Make the whole state from the archive this often, and stop signing if that fails for as long again
+    #[arg(long, value_name = "DAYS", default_value_t = 7.0, value_parser = publish::days)]
+    check_days: f64,
+    /// A directory with room for one chain's genesis, or its writes since its snapshots [default: $TMPDIR, or /var/tmp]
     #[arg(long, value_name = "DIR", requires = "exports", conflicts_with = "follower_port")]
     scratch: Option<PathBuf>,
     /// Hold all state and history instead, and serve a follower's JSON-RPC on this port
@@ -111,23 +118,31 @@ fn audit(
     params: &Params,
     gateway: String,
 ) -> Result<Running> {
-    let dir = &args.signer.dir;
+    let (dir, runtime) = (&args.signer.dir, Handle::current());
+    let (cluster, scratch) = (dir.cluster()?, scratch::or_default(args.scratch.clone()));
+    let copy = args.archive.as_ref().map(|url| runtime.block_on(archives::open_copy(url, params)));
+    let archives = Vec::from_iter(copy.transpose()?.into_iter().chain(Archive::of(&cluster)?));
+    let archive = archives.first().cloned().context(
+        "config.toml names no archive, so nobody could escape. Give the network one, or use --follower-port",
+    )?;
+    let horizon = Horizon { archives, runtime: runtime.clone() };
     let exports = Exports::of(url, S3Keys::from_env(), params.clone())?;
-    let [mut feed, exports] = [exports.clone(), exports].map(|exports| Feed::new(exports, Handle::current()));
+    let mut feed = Feed::new(exports, runtime.clone()).archived_in(archive.clone());
     let start = || {
         if args.from_checkpoint {
             return Ok(deployment.checkpointed_tip(params, &mut feed)?);
         }
-        let (genesis, scratch) =
-            (dir.genesis_state(params.all_chains())?, scratch::or_default(args.scratch.clone()));
+        let genesis = dir.genesis_state(params.all_chains())?;
         anyhow::Ok(Tip::genesis(params, genesis_roots(&*genesis, params, &scratch)?))
     };
+    let genesis = GenesisSource(dir.clone(), runtime.clone());
+    let past = Past::new(archive, params.clone(), genesis, scratch.clone(), runtime);
     let audit = Arc::new(Audit::open(
         &args.data_dir.join("audit"),
         &dir.genesis()?,
         params.clone(),
-        gateway,
-        exports,
+        Witnesses { gateway, publisher: cluster.publisher },
+        Custody { past, horizon, interval: publish::slots_in(args.check_days, params) },
         start,
     )?);
     let history = audit.clone();

@@ -42,14 +42,15 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
         answer => answer.ok().and_then(Result::ok),
     };
     placement.iter().for_each(|placement| placement.impose_on(Arc::make_mut(&mut operator.cluster)));
-    let (status, time, full, releases, mut states, reports, archive_faults) = tokio::join!(
+    let (status, time, full, releases, mut states, reports, archive_faults, curfews) = tokio::join!(
         log.status(),
         log.time(),
         log.full_nodes(),
         log.releases(),
         operator.node_states(),
         reports(&operator),
-        archives::faults(&operator)
+        archives::faults(&operator),
+        operator.curfews()
     );
     if let Some((node, mismatch)) =
         states.iter().find_map(|(node, _)| Some((node, operator.net.mismatch(&node.name)?)))
@@ -124,6 +125,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
             "full_log_nodes": full,
             "shards_moving": is_moving,
             "stall": stall,
+            "curfews": curfews,
             "time": {
                 "network": time.now().map(|time| time.as_secs()),
                 "clocks": time.clocks().map(|time| time.as_secs()),
@@ -156,6 +158,7 @@ pub async fn run(Args { dir, json }: Args) -> Result<()> {
     println!("branch      {}", status.branch);
     println!("{}", cluster.params.settings(status.settings));
     super::params::print_priority_calls(&status.priorities.calls);
+    curfews.iter().for_each(|(builder, curfew)| println!("curfew      {builder}: {curfew}"));
     releases::print(&releases);
     println!("nodes       {} of {} ready", states.len() - trouble.len(), states.len());
     trouble.iter().for_each(|line| println!("            {line}"));
