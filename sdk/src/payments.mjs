@@ -1,17 +1,33 @@
-// Finds payments of the native coin. One that a contract makes within a chain has no log, so this reads traces.
+// Finds payments. Coin that a contract sends within a chain has no log, so logs alone do not show them all.
 
 import { toHex } from "viem";
 import { getStatus, read } from "./gateway.mjs";
-import { wholeNumber } from "./numbers.mjs";
+import { optionalNumber, wholeNumber } from "./numbers.mjs";
 
 /** @import { Address, Client, Hash, Hex } from "viem" */
 /** @typedef {{ type: string, chainId: Hex, from: Address, to: Address, value?: Hex, error?: string, calls?: Call[] }} Call */
 /** @typedef {{ transactionHash: Hash, index: number, from: Address, to: Address, value: bigint }} CoinPayment */
+/** @typedef {CoinPayment & { chainId: number, blockNumber: bigint, token: Address | null }} Payment */
 
 const TRACER = { tracer: "callTracer", tracerConfig: { onlyPayments: true } };
 
 /**
- * Every payment of the coin in one final block of the client's chain, in order. `index` counts within a transaction.
+ * The next final payments of coin and ERC-20 tokens, from a history server or a follower. Store `cursor` with what you
+ * credit. Without one it starts at `fromBlock`, or else at genesis. A payment of the coin has no `token`.
+ * @param {Client} client
+ * @param {{ cursor?: Hex | null, to?: Address | Address[], from?: Address | Address[], token?: Address | "coin" | (Address | "coin")[], fromBlock?: bigint, toBlock?: bigint, signal?: AbortSignal }} [query]
+ * @returns {Promise<{ payments: Payment[], cursor: Hex, hasMore: boolean, nextBlock: bigint }>}
+ */
+export async function getPaymentsAfter(client, { cursor = null, fromBlock, toBlock, signal, ...terms } = {}) {
+  const ends = [optionalNumber("fromBlock", fromBlock), optionalNumber("toBlock", toBlock)].map((end) => (end === undefined ? end : toHex(end)));
+  const page = await read(client, "flotilla_getPaymentsAfter", [{ ...terms, fromBlock: ends[0], toBlock: ends[1] }, cursor], signal);
+  /** @param {Record<keyof Payment, any>} it @returns {Payment} */
+  const parse = (it) => ({ ...it, chainId: Number(it.chainId), blockNumber: BigInt(it.blockNumber), index: Number(it.index), value: BigInt(it.value) });
+  return { ...page, payments: page.payments.map(parse), nextBlock: BigInt(page.nextBlock) };
+}
+
+/**
+ * From traces, so it suits only a quiet network. Every payment of the coin in one final block of the client's chain, in order. `index` counts within a transaction.
  * It throws unless it can give them all.
  * @param {Client} client @param {{ blockNumber: bigint, signal?: AbortSignal }} block @returns {Promise<CoinPayment[]>}
  */

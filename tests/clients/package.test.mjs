@@ -324,7 +324,7 @@ test("a final payment is not called dropped though its URL also leads to a follo
   assert.equal((await sdk.resend(client, { raw })).status, "success");
 });
 
-test("getCoinPayments gives each payment once, however it was made, and they add up to the balance", async () => {
+test("getCoinPayments gives each payment once, however it was made, and they add up to the balance", async (t) => {
   const [payer, to] = [await deploy([1, 2], compileFile("contracts/Payer.sol").Payer), newAddress()];
   /** @param {string} name @param {bigint} value */
   const paying = (name, value) => ({ ...call(payer, name, to), value });
@@ -350,4 +350,19 @@ test("getCoinPayments gives each payment once, however it was made, and they add
     assert.deepEqual(await balances([chain], to), [[...values].reduce((sum, value) => sum + value, 0n)]);
     assert.deepEqual([await find("debug_traceBlockByNumber"), await find("debug_traceTransaction")], [found, found]);
   }
+
+  await t.test("and so does getPaymentsAfter", { skip }, async (t) => {
+    const history = viem.createClient({ transport: viem.http(`${(await follow(t, "payments")).base}/any`) });
+    /** @type {{ chainId: number, token: null, value: bigint }[]} */
+    const found = [];
+    let cursor = /** @type {string | null} */ (null);
+    await eventually(async () => {
+      const page = await sdk.getPaymentsAfter(history, { to, cursor, fromBlock: [...blocks][0] });
+      found.push(...page.payments);
+      cursor = page.cursor;
+      return page.nextBlock > last;
+    });
+    const values = [1, 2].map((chain) => found.filter((it) => it.chainId === chainId(chain) && it.token === null).map(({ value }) => value));
+    assert.deepEqual(values, [[8n, 1n, 2n, 16n, 128n], [64n, 256n, 1n, 2n]]);
+  });
 });

@@ -1,121 +1,138 @@
-// Stock clients with their default settings report as many payments as they make.
+// `flotilla_getPaymentsAfter` on a history server and a follower, against traces, logs and balances.
 // @ts-check
 
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { appendFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, test } from "node:test";
-import { promisify } from "node:util";
-import { JsonRpcProvider, Wallet } from "ethers";
-import { createNonceManager, fallback, http } from "viem";
-import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
-import { jsonRpc } from "viem/nonce";
-import { useOwnCluster } from "./tools/cluster.mjs";
+import { test } from "node:test";
+import { toEventSelector, toHex } from "viem";
+import { COIN_LOGGER, balances, call, chainIds, declaring, deploy, leg, send, system } from "./contracts.mjs";
+import { FAUCET, GATEWAY, ask, compileFile, connect, eventually, rpc } from "./support.mjs";
+import { follow, scratch, start } from "./tools/follower.mjs";
+import { skip } from "./tools/operator.mjs";
 
-await useOwnCluster("--chains", "1", "--gateways", "3", "--slot-ms", "500");
-const { ask, connect, eventually, newUser, reached, rpc } = await import("./support.mjs");
-const { follow } = await import("./tools/follower.mjs");
-const { paused, restart, setFee, skip, urlAt } = await import("./tools/operator.mjs");
+/** @import { Hex } from "viem" */
+/** @typedef {{ chainId: Hex, blockNumber: Hex, transactionHash: Hex, index: Hex, token: Hex | null, from: Hex, to: Hex, value: Hex }} Payment */
+/** @typedef {{ type: string, chainId: Hex, from: Hex, to: Hex, value?: Hex, error?: string, calls?: Call[] }} Call */
 
-/** @typedef {Awaited<ReturnType<typeof newUser>>} User */
-/** @typedef {(user: User, to: import("viem").Address) => Promise<number>} Payer It gives the successes that it saw. */
+const [METHOD, CHAINS, TRANSFER] = ["flotilla_getPaymentsAfter", [1, 2, 3], toEventSelector("Transfer(address,address,uint256)")];
+const PAYEES = [0, 1, 2, 3].map((number) => toHex(0xfee000 + number, { size: 20 }));
 
-const AT_ONCE = 3;
+/** @param {string} url @param {string} method @param {unknown[]} params */
+async function answer(url, method, ...params) {
+  const { result, error } = await ask(url, method, ...params);
+  assert.equal(error, undefined);
+  return result;
+}
 
-/** Each ends a restarted gateway. @type {(() => void)[]} */
-const stops = [];
-after(() => stops.forEach((stop) => stop()));
+/** Each page comes from the next of these nodes. @param {string[]} urls @param {{ fromBlock?: Hex, toBlock: Hex, to?: Hex[], token?: string }} filter */
+async function readAll(urls, filter) {
+  /** @type {Payment[]} */
+  const payments = [];
+  for (let [cursor, page] = [null, 0]; ; page++) {
+    const reply = await answer(urls[page % urls.length], METHOD, filter, cursor);
+    payments.push(...reply.payments);
+    if (BigInt(reply.nextBlock) > BigInt(filter.toBlock)) return payments;
+    cursor = reply.cursor;
+  }
+}
 
-/** @param {() => Promise<unknown>} pay */
-const successes = async (pay) => (await Promise.allSettled(Array.from({ length: AT_ONCE }, pay))).filter(({ status }) => status === "fulfilled").length;
+/** @param {Call} call @returns {Call[]} */
+const standing = (call) => (call.error ? [] : [call, ...(call.calls ?? []).flatMap(standing)]);
 
-/** @param {() => any} transport @param {any} [type] @returns {Payer} */
-const withViem = (transport, type) => ({ account }, to) => successes(() => connect(1, account, transport()).sendTransactionSync({ to, value: 1n, type }));
-
-/** @type {Record<string, Payer>} */
-const PAYERS = {
-  viem: withViem(() => http(urlAt(0, 1))),
-  "viem with a legacy type": withViem(() => http(urlAt(0, 1)), "legacy"),
-  "viem with a fallback": withViem(() => fallback([2, 1].map((gateway) => http(urlAt(gateway, 1))))),
-  // Each has its own manager, which is what one that a failed call has reset amounts to.
-  "viem with a nonce manager": ({ key }, to) => successes(() => {
-    const nonceManager = createNonceManager({ source: jsonRpc() });
-    return connect(1, privateKeyToAccount(key, { nonceManager })).sendTransactionSync({ to, value: 1n });
-  }),
-  async ethers({ key }, to) {
-    const provider = new JsonRpcProvider(urlAt(2, 1));
-    return successes(async () => (await new Wallet(key, provider).sendTransaction({ to, value: 1n })).wait()).finally(() => provider.destroy());
-  },
-  async "web3.py"({ key }, to) {
-    const [python, script] = [".venv/bin/python", "web3_payments.py"].map((path) => join(import.meta.dirname, path));
-    return Number((await promisify(execFile)(python, [script, urlAt(1, 1), key, to, `${AT_ONCE}`])).stdout);
-  },
-};
-
-for (const fee of [1_000_000, 1, 0, 3_000_000]) {
-  test(`equal payments at once, at a base fee of ${fee}`, { skip }, async () => {
-    await setFee(fee);
-    await reached("latest", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
-    for (const [name, pay] of Object.entries(PAYERS)) {
-      const to = privateKeyToAddress(generatePrivateKey());
-      const [reported, made] = [await pay(await newUser(1), to), Number(await rpc(1, "eth_getBalance", to, "latest"))];
-      assert.ok(made > 0 && reported === made, `${name} reported ${reported} payments, and made ${made}`);
-    }
+/** @param {string} url of one chain @param {Hex} blockNumber @returns {Promise<Payment[]>} */
+async function traced(url, blockNumber) {
+  /** @type {[Hex, { txHash: Hex, result: Call }[], { transactionHash: Hex, address: Hex, topics: Hex[], data: Hex }[]]} */
+  const [chainId, traces, logs] = await Promise.all([
+    answer(url, "eth_chainId"),
+    answer(url, "debug_traceBlockByNumber", blockNumber, { tracer: "callTracer" }),
+    answer(url, "eth_getLogs", { fromBlock: blockNumber, toBlock: blockNumber, topics: [TRANSFER] }),
+  ]);
+  const address = (/** @type {Hex} */ topic) => /** @type {Hex} */ (`0x${topic.slice(26)}`);
+  return traces.flatMap(({ txHash, result }) => {
+    const coin = standing(result).filter(({ type }) => type !== "DELEGATECALL").map(({ from, to, value = "0x0" }) => ({ token: null, from, to, value }));
+    const own = logs.filter((log) => log.transactionHash === txHash && log.address !== COIN_LOGGER);
+    const tokens = own.map(({ address: token, topics, data }) => ({ token, from: address(topics[1]), to: address(topics[2]), value: toHex(BigInt(data)) }));
+    const moves = [...coin, ...tokens].filter(({ from, to, value }) => from !== to && BigInt(value));
+    return moves.map((move, index) => ({ chainId, blockNumber, transactionHash: txHash, index: toHex(index), ...move }));
   });
 }
 
-test("a fill that names no fee outlasts a rise between its quote and its estimate", { skip }, async () => {
-  const { address: from } = await newUser(1);
-  const status = async () => (await ask(urlAt(2, 1), "flotilla_getStatus")).result;
-  let fee = 4_000_000;
-  const { result, error } = await eventually(async () => {
-    // The sending gateway quotes the fee itself, and asks a full one for the estimate.
-    const [filled] = await paused("gateway-0", () => paused("gateway-1", async () => {
-      const asked = ask(urlAt(2, 1), "eth_fillTransaction", { from, to: from });
-      await status();
-      await setFee(++fee);
-      const { openSlot } = await status();
-      await eventually(async () => (await status()).openSlot > openSlot);
-      return [asked];
-    }));
-    // After a long pause it gives the full ones up.
-    return filled.then((reply) => (reply.error?.code === -32002 ? undefined : reply));
-  });
-  assert.equal(error?.message ?? Number(result.tx.maxFeePerGas), fee);
-});
+test("final payments", { skip }, async (t) => {
+  const [dir, exports, index] = [process.env.FLOTILLA_DIR ?? "", ...["public", "index"].map((name) => `file://${join(scratch, name)}`)];
+  await start(t, "publish", "--dir", dir, "--to", exports);
+  await start(t, "index", "--exports", exports, "--to", index);
+  const { base: server } = await start(t, "history", "--archive", `file://${join(dir, "archive")}`, "--index", index, "--port", "0");
+  let follower = await follow(t, "payments");
+  /** @param {Hex} number */
+  const served = (number) => Promise.all([server, follower.base].map((base) => eventually(async () => (await ask(`${base}/chain/1`, "eth_getBlockByNumber", number, false)).result)));
 
-test("a follower quotes a fee that was cut, and a gateway that cannot reach the log quotes none", { skip }, async (t) => {
-  await setFee(1_000);
-  const { base } = await follow(t, "fees");
-  await eventually(async () => Number((await ask(`${base}/chain/1`, "eth_gasPrice")).result) === 1_000);
-  const quotes = () => [0, 2].flatMap((gateway) => [
-    ask(urlAt(gateway, 1), "eth_gasPrice"),
-    ask(urlAt(gateway, 1), "eth_fillTransaction", { gas: "0x1", nonce: "0x0" }),
-  ]);
-  assert.deepEqual((await paused("log", () => Promise.all(quotes()))).map(({ error }) => error?.code), Array(4).fill(-32002));
-});
-
-test("ethers broadcasts though its quota of reads is used up", { skip }, async (t) => {
-  appendFileSync(`${process.env.FLOTILLA_DIR}/config.toml`, "\n[quotas]\nreads_per_second = 1\n");
-  for (const gateway of [1, 2]) {
-    stops.push(await restart(`gateway-${gateway}`));
-    const [url, { sign }] = [urlAt(gateway, 1), await eventually(() => newUser(1).catch(() => undefined))];
-    const first = await sign(0);
-    await eventually(() => ask(url, "eth_sendRawTransactionSync", first, null, { resend: true }).then(({ result }) => result, () => {}));
-    await ask(url, "flotilla_getGenesis");
-    assert.equal((await ask(url, "eth_gasPrice")).error?.data.reason, "quota");
-    const provider = new JsonRpcProvider(url);
-    t.after(() => provider.destroy());
-    const { hash } = await provider.broadcastTransaction(await sign(1));
-    assert.equal((await rpc(1, "eth_getTransactionReceipt", hash)).status, "0x1");
+  const juggler = await deploy(CHAINS, compileFile("contracts/Juggler.sol").Juggler, [...chainIds(1), 3n]);
+  await send(1, call(system, "run", CHAINS.map((chain) => leg(chain, { to: juggler.address, value: 10n ** 9n }))));
+  /** @param {number} chain */
+  async function play(chain) {
+    const receipts = [];
+    for (let seed = 100 * chain; seed < 100 * chain + 16; seed++) {
+      const request = { ...call(juggler, "play", seed, 3), value: BigInt(seed % 3), accessList: declaring(...CHAINS), gas: 15_000_000n };
+      receipts.push(await connect(chain, FAUCET).sendTransactionSync({ ...request, throwOnReceiptRevert: false }));
+    }
+    return receipts;
   }
-});
+  const receipts = (await Promise.all(CHAINS.map(play))).flat();
+  const last = Math.max(...receipts.map(({ blockNumber }) => Number(blockNumber)));
+  const toBlock = toHex(last);
+  await served(toBlock);
+  const all = await readAll([`${server}/any`], { toBlock });
 
-test("viem counts equal payments rightly though their caller sets the gas and the fees", { skip }, async () => {
-  const { client, address: to } = await newUser(1);
-  const prepare = () => client.prepareTransactionRequest({ to, gas: 21_000n, gasPrice: 10n ** 9n });
-  const requests = await Promise.all(Array.from({ length: AT_ONCE }, prepare));
-  const reported = await successes(() => client.sendTransactionSync(Object(requests.pop())));
-  assert.deepEqual([reported, Number(await rpc(1, "eth_getTransactionCount", to, "latest"))], [1, 1]);
+  await t.test("are those that traces and logs show, and add up to the balances", async () => {
+    assert.ok(receipts.some(({ status }) => status === "reverted") && all.length > 200 && all.some(({ token }) => token));
+    const expected = [];
+    for (let block = 1; block <= last; block++) {
+      expected.push(...(await Promise.all([...CHAINS, 4].map((chain) => traced(`${follower.base}/chain/${chain}`, toHex(block))))).flat());
+    }
+    assert.deepEqual(all, expected);
+    for (const payee of PAYEES) {
+      const paid = await Promise.all(CHAINS.map((chain) => readAll([`${server}/chain/${chain}`], { toBlock, to: [payee], token: "coin" })));
+      assert.deepEqual(paid.map((payments) => payments.reduce((sum, { value }) => sum + BigInt(value), 0n)), await balances(CHAINS, payee));
+    }
+  });
+
+  await t.test("are the same on a follower, which replays them again after a restart", async () => {
+    assert.deepEqual(await readAll([`${follower.base}/any`], { toBlock }), all);
+    await follower.kill();
+    follower = await follow(t, "payments");
+    assert.deepEqual(await readAll([`${follower.base}/any`], { toBlock }), all);
+  });
+
+  await t.test("leave out coin that is burnt with its payee", async () => {
+    const block = toHex((await send(1, call(juggler, "burn", PAYEES[0]))).blockNumber);
+    await served(block);
+    assert.deepEqual((await readAll([`${server}/any`], { fromBlock: block, toBlock: block })).map(({ value }) => value), ["0x1", "0x1"]);
+  });
+
+  await t.test("come once each across pages that end inside a block, from one node and then the other", async () => {
+    /** @type {Hex[]} */
+    const blocks = [];
+    for (let round = 0; round < 3; round++) blocks.push(toHex((await send(2, call(juggler, "spray", 4000))).blockNumber));
+    await served(blocks[2]);
+    const values = (await readAll([`${server}/any`, `${follower.base}/any`], { fromBlock: blocks[0], toBlock: blocks[2] })).map(({ value }) => Number(value));
+    assert.deepEqual(values, Array.from({ length: 12_000 }, (_, place) => (place % 4000) + 1));
+  });
+
+  await t.test("are refused for a doubtful filter or cursor, and by a gateway", async () => {
+    const { cursor } = await answer(`${server}/chain/1`, METHOD, { toBlock });
+    for (const params of [[{ to: [] }], [{ address: PAYEES[0] }], [{ token: "ether" }], [{ fromBlock: "0x2", toBlock: "0x1" }], [{}, cursor], [{}, "0x01"], []]) {
+      assert.equal((await ask(`${server}/any`, METHOD, ...params)).error?.code, -32602, JSON.stringify(params));
+    }
+    assert.match((await ask(`${GATEWAY}/any`, METHOD, {})).error?.message ?? "", /flotilla history/);
+  });
+
+  await t.test("come with a follower's blocks, receipts and logs, and nothing that the server lacks is called absent", async () => {
+    const [{ blockNumber, transactionHash }, url] = [receipts[3], `${server}/chain/1`];
+    for (const [method, ...params] of [["eth_getBlockByNumber", toHex(blockNumber), true], ["eth_getBlockReceipts", toHex(blockNumber)], ["eth_getLogs", { fromBlock: "0x0", toBlock }]]) {
+      assert.deepEqual(await answer(url, `${method}`, ...params), await answer(`${follower.base}/chain/1`, `${method}`, ...params));
+    }
+    assert.ok(await rpc(1, "eth_getTransactionReceipt", transactionHash));
+    assert.match((await ask(url, "eth_getTransactionReceipt", transactionHash)).error?.message ?? "", /ask a gateway or a follower/);
+    assert.match((await ask(url, "eth_getBalance", PAYEES[0], toBlock)).error?.message ?? "", /has no state/);
+  });
 });

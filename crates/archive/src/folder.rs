@@ -24,6 +24,11 @@ impl Folder {
         self.0.read_whole(&name.into()).await
     }
 
+    /// `None` only if the store says that it has none.
+    pub async fn find(&self, name: &str) -> Result<Option<Bytes>, ArchiveError> {
+        crate::error::optional(self.get(name).await)
+    }
+
     /// It durably takes the place of any object with that name.
     pub async fn put(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
         self.0.write(&name.into(), bytes.into(), Existing::Replace).await
@@ -35,10 +40,5 @@ impl Folder {
 
     pub async fn list(&self, folder: &str) -> Result<Entries, ArchiveError> {
         self.0.list(&folder.into()).await
-    }
-
-    /// Whether a folder has an object whose name sorts after this one.
-    pub async fn has_after(&self, folder: &str, name: &str) -> Result<bool, ArchiveError> {
-        Ok(!self.0.page(&folder.into(), &name.into(), 1).await?.is_empty())
     }
 }

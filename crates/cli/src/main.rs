@@ -82,6 +82,10 @@ enum Command {
     Verify(verify::Args),
     /// Verify every final record with no keys, keep all history, and serve reads
     Follow(follow::Args),
+    /// Replay each export, and store its payments as Parquet files
+    Index(index::Args),
+    /// Serve final payments, blocks and logs from the index and the archive, with no state
+    History(history::Args),
     /// Deploy, run or use a bridge to Ethereum
     #[command(subcommand)]
     Bridge(bridge::Args),
@@ -127,6 +131,8 @@ fn main() {
         Command::Publish(args) => block_on(publish::run(args)),
         Command::Verify(args) => verify::run(args),
         Command::Follow(args) => block_on(follow::run(args)),
+        Command::Index(args) => block_on(index::run(args)),
+        Command::History(args) => block_on(history::run(args)),
         Command::Bridge(args) => bridge::run(args),
         Command::Check(args) => block_on(check::run(args)),
         Command::Load(args) => block_on(load::run(args)),

@@ -1,4 +1,4 @@
-//! What this crate stores: its format's version, an encoded value, and the BLAKE3 hash of both.
+//! A stored object: its format's version, an encoded value, and the BLAKE3 hash of both.
 
 use flotilla_protocol::codec::{self, DecodeError};
 use serde::{Serialize, de::DeserializeOwned};

@@ -4,7 +4,7 @@
 //! moves its [`Tip`] past each. [`Past`] gives any final slot's state from the archive, for the witnesses that chain nodes
 //! no longer have, and for proofs when no node runs.
 
-mod envelope;
+pub mod envelope;
 mod feed;
 mod horizon;
 mod past;
@@ -16,7 +16,7 @@ pub use feed::Feed;
 pub use horizon::Horizon;
 pub use past::{Past, Words, genesis_roots};
 pub use publisher::Publisher;
-pub use store::{Exports, GenesisFiles, Published};
+pub use store::{Exports, GenesisFiles, Published, params_in};
 pub use tip::{FailedEntry, Tip, Touched, Verified, Wrong};
 
 use flotilla_archive::ArchiveError;

@@ -58,19 +58,13 @@ fn name_in(folder: &str, slot: Slot) -> String {
     format!("{folder}/{slot:012}")
 }
 
-async fn find(folder: &Folder, name: &str) -> Result<Option<Bytes>> {
-    match folder.get(name).await {
-        Err(error) if error.is_not_found() => Ok(None),
-        found => Ok(Some(found?)),
-    }
-}
-
-async fn params_in(folder: &Folder) -> Result<Option<Params>> {
+/// Those in one of its objects, if it has that.
+pub async fn params_in(folder: &Folder, name: &str) -> Result<Option<Params>> {
     let parse = |bytes: Bytes| {
         let params = serde_json::from_slice::<Params>(&bytes).ok();
-        params.filter(|it| (1..=MAX_CHAINS).contains(&it.chains)).ok_or(Error::Damaged(PARAMS.into()))
+        params.filter(|it| (1..=MAX_CHAINS).contains(&it.chains)).ok_or(Error::Damaged(name.into()))
     };
-    find(folder, PARAMS).await?.map(parse).transpose()
+    folder.find(name).await?.map(parse).transpose()
 }
 
 impl Exports {
@@ -82,7 +76,8 @@ impl Exports {
     /// Takes the store's word for which network it has.
     pub async fn open(url: &str, keys: Option<S3Keys>) -> Result<Self> {
         let folder = Folder::open(url, keys)?;
-        let params = params_in(&folder).await?.ok_or_else(|| Error::NoExports(folder.name().into()))?;
+        let params =
+            params_in(&folder, PARAMS).await?.ok_or_else(|| Error::NoExports(folder.name().into()))?;
         Ok(Self { folder: folder.into(), params, sign: None })
     }
 
@@ -93,7 +88,7 @@ impl Exports {
 
     /// Whether a publisher has begun here. Fails if it was another network's.
     pub async fn has_begun(&self) -> Result<bool> {
-        match params_in(&self.folder).await? {
+        match params_in(&self.folder, PARAMS).await? {
             Some(params) if params != self.params => Err(Error::OtherNetwork(self.folder.name().into())),
             params => Ok(params.is_some()),
         }
@@ -123,7 +118,7 @@ impl Exports {
 
     pub(crate) async fn published(&self, slot: Slot) -> Result<Option<Published>> {
         let name = name_in(SLOTS, slot);
-        let Some(bytes) = find(&self.folder, &name).await? else { return Ok(None) };
+        let Some(bytes) = self.folder.find(&name).await? else { return Ok(None) };
         match in_thread(move || envelope::unwrap::<Stored>(&bytes)).await? {
             Some(Ok((roots, record, witnesses, signature))) if record.header.slot() == slot => {
                 let signature = Signature::from_raw(&signature).ok();

@@ -5,7 +5,8 @@ use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::Decodable2718;
 use alloy_primitives::Address;
 use alloy_sol_types::{SolEvent, sol};
-use flotilla_gateway::Listing;
+use flotilla_gateway::{Listing, Payment};
+use flotilla_index::Collector;
 use flotilla_machine::{Access, COIN_LOG_TOPIC, Machine, abi::Function};
 use flotilla_protocol::{Chain, ChainIds, Entry, EntryKind, Links, Log, RecordHeader, Rules, SYSTEM_ADDRESS};
 use flotilla_verifier::{Invalid, Recovery, Witnessed, replay_chain_observed};
@@ -17,14 +18,16 @@ sol! {
     event TransferBatch(address indexed operator, address indexed from, address indexed to, uint256[] ids, uint256[] values);
 }
 
-/// Replays a block, and gives its links and its rows in the lists of addresses.
+/// Replays a block, and gives its links, its rows in the lists of addresses, and its payments.
 pub fn replay_listing<'a>(
     store: &'a Store,
     header: &RecordHeader,
     witnessed: &Witnessed,
-) -> Result<(Links, Vec<Row<'a>>), Invalid> {
+) -> Result<(Links, Vec<Row<'a>>, Vec<Payment>), Invalid> {
     let (params, chain, rows) = (&store.scope.params, witnessed.block.chain, Mutex::new(Vec::new()));
+    let payments = Collector::new(chain);
     let list = |frame, entry: &Entry, machine: &Machine, _: &Access| {
+        payments.observe(frame, entry, machine);
         if entry.is_listed() {
             let listing =
                 Listing { hash: entry.context.hash, chain, slot: header.slot(), frame, rank: entry.rank };
@@ -33,7 +36,7 @@ pub fn replay_listing<'a>(
         }
     };
     let links = replay_chain_observed(params, header, witnessed, Recovery::Lanes, Some(&list))?;
-    Ok((links, rows.into_inner()))
+    Ok((links, rows.into_inner(), payments.finish()))
 }
 
 /// At home its signer and the targets of it and its legs. Anywhere, the targets of calls that arrive, the parties to

@@ -17,6 +17,7 @@
 
 mod marks;
 mod relist;
+mod replay;
 mod tables;
 #[cfg(test)]
 mod tests;
@@ -29,7 +30,7 @@ use crate::{
 };
 use alloy_primitives::{Address, B256};
 use fjall::{Guard, Keyspace, Slice};
-use flotilla_gateway::{FinalHeader, History, HistoryError, Listing};
+use flotilla_gateway::{FinalHeader, History, HistoryError, Listing, PaymentCache, SlotPayments};
 use flotilla_protocol::{
     Chain, ChainSet, Key, Record, RecordHash, RecordHeader, Shard, Slot, Totals, Value, codec,
     genesis::GenesisState,
@@ -54,6 +55,7 @@ pub struct Store {
     pub(crate) has_short_lists: bool,
     pub(crate) databases: Databases,
     pub(crate) current_at: Mutex<Option<Instant>>,
+    payments: PaymentCache,
     notes: Table,
     headers: Table,
     parts: Table,
@@ -131,6 +133,7 @@ impl Store {
             notes,
             databases,
             current_at: Mutex::default(),
+            payments: PaymentCache::default(),
         };
         if stored.is_none() {
             store.databases.commit([store.scope_row()])?;
@@ -362,5 +365,9 @@ impl History for Store {
     fn listings(&self, address: Address, first: &Listing, most: usize) -> Result<Vec<Listing>, HistoryError> {
         let keys = listing_key(address, first)..=[&address[..], &[u8::MAX; 17]].concat();
         Ok(self.addresses.range(keys).take(most).map(value).collect::<Result<_, _>>()?)
+    }
+
+    fn payments(&self, slot: Slot) -> Result<Arc<SlotPayments>, HistoryError> {
+        Ok(self.payments_in(slot)?)
     }
 }

@@ -34,7 +34,7 @@ impl Follower {
         let store = &self.store;
         let replay = |state: &mut ChainState| {
             let witnessed = state.apply(store, Block::decode(record, state.chain).map_err(invalid)?)?;
-            let (links, listings) = replay_listing(store, header, &witnessed).map_err(invalid)?;
+            let (links, listings, payments) = replay_listing(store, header, &witnessed).map_err(invalid)?;
             let RootPair { before, after } = published[state.chain.index()];
             if (before, after) != (witnessed.roots.before, witnessed.roots.after) {
                 return Err(wrong(Wrong::Roots(state.chain)));
@@ -44,9 +44,9 @@ impl Follower {
             let mut rows = store.rows(slot, &witnessed.block)?;
             rows.extend(listings);
             rows.extend(state.subtree_rows(store, slot, written));
-            Ok(((state.chain, links), rows))
+            Ok(((state.chain, links), (rows, payments)))
         };
-        let (links, rows): (Vec<_>, Vec<_>) =
+        let (links, (rows, payments)): (Vec<_>, (Vec<_>, Vec<_>)) =
             self.states.par_iter_mut().with_max_len(1).map(replay).collect::<Result<_, Error>>()?;
         // What another chain was told is left to whoever follows that one.
         let (chains, mut links) = (store.scope.chains, links);
@@ -63,6 +63,7 @@ impl Follower {
             shards: Vec::new(),
         });
         store.write(&FinalHeader { record: header.clone(), roots: Some(roots.collect()) }, rows)?;
+        store.keep_payments(header, payments)?;
         self.newest = header.clone();
         Ok(())
     }

@@ -30,7 +30,9 @@ mod upstream;
 mod workers;
 
 pub use follow::Events;
-pub use history::{FinalHeader, History, HistoryError, Listing, serve_history};
+pub use history::{
+    FinalHeader, History, HistoryError, Listing, Payment, PaymentCache, SlotPayments, serve_history,
+};
 pub use methods::GenesisFiles;
 pub use rpc::serve_bounded;
 pub use send::fence_gateways;

@@ -103,6 +103,10 @@ pub const POLL_REPLY_BYTES: usize = 10_000_000;
 pub const STORAGE_VALUES: usize = 1_024;
 /// One page of an address's transactions.
 pub const LISTINGS: usize = 1_000;
+/// One page of payments. It also ends once it has searched for this long.
+pub const PAYMENTS: usize = 10_000;
+pub const PAYMENTS_TIME: Duration = Duration::from_secs(2);
+pub const CACHED_PAYMENTS_BYTES: u64 = 256 << 20;
 pub const FEE_HISTORY_BLOCKS: u64 = 1_024;
 /// Addresses and topics in one log query, filter or subscription.
 pub const FILTER_TERMS: usize = 10_000;

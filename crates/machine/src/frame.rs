@@ -217,7 +217,9 @@ impl Run<'_> {
         state
             .debit(from, message.value)
             .ok_or(Exit::not_started(InstructionResult::OutOfFunds, message.gas))?;
-        state.credit(to, message.value).ok_or(Exit::halt(InstructionResult::OverflowPayment))
+        state.credit(to, message.value).ok_or(Exit::halt(InstructionResult::OverflowPayment))?;
+        state.note_payment(from, to, message.value);
+        Ok(())
     }
 
     /// The precompile at this address, unless a simulation has replaced it.

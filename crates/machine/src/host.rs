@@ -208,6 +208,7 @@ impl Host for World<'_> {
         };
         self.state.set_balance(account, U256::ZERO);
         self.state.set_balance(heir, self.state.balance(heir).wrapping_add(balance));
+        self.state.note_payment(account, heir, balance);
         if self.state.accounts[account].created {
             self.state.set_balance(account, U256::ZERO);
             self.state.mark_destroyed(account);

@@ -154,6 +154,14 @@ impl Machine {
         self.state.coin_parties()
     }
 
+    /// The payer, payee and amount of each transfer of coin that stands in the last run. Fees are none.
+    pub fn coin_payments(
+        &self,
+    ) -> impl Iterator<Item = (alloy_primitives::Address, alloy_primitives::Address, alloy_primitives::U256)>
+    {
+        self.state.coin_payments()
+    }
+
     /// Starts a transaction with nothing left of the last, even if that one panicked.
     pub(crate) fn start<'a>(
         &'a mut self,

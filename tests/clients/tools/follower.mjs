@@ -14,8 +14,11 @@ export const scratch = mkdtempSync(join(tmpdir(), "flotilla-follow-"));
 process.on("exit", () => rmSync(scratch, { recursive: true }));
 
 /** Waits until it is ready, or has failed. @param {import("node:test").TestContext} t @param {string} name @param {string[]} flags */
-export async function follow(t, name, from = gateway, ...flags) {
-  const child = spawn(binary, ["follow", "--gateway", from, "--dir", join(scratch, name), "--port", "0", ...flags]);
+export const follow = (t, name, from = gateway, ...flags) => start(t, "follow", "--gateway", from, "--dir", join(scratch, name), "--port", "0", ...flags);
+
+/** The same for any command. @param {import("node:test").TestContext} t @param {string[]} args */
+export async function start(t, ...args) {
+  const child = spawn(binary, args);
   let [output, isClosed] = ["", false];
   for (const stream of [child.stdout, child.stderr]) stream.on("data", (more) => (output += more));
   const closed = once(child, "close").then(() => (isClosed = true));

@@ -21,35 +21,35 @@ use std::{
 use tokio::runtime::Runtime;
 
 const HEIGHT: u64 = 1_000;
-const FIRST_BLOCK: u64 = HEIGHT + 1;
+pub const FIRST_BLOCK: u64 = HEIGHT + 1;
 const IMPORTED: Chain = Chain::new(1).unwrap();
-const OTHER: Chain = Chain::new(2).unwrap();
+pub const OTHER: Chain = Chain::new(2).unwrap();
 
-struct Rig {
-    cluster: Cluster,
-    server: S3Server,
-    runtime: Runtime,
-    bucket: Folder,
+pub struct Rig {
+    pub cluster: Cluster,
+    pub server: S3Server,
+    pub runtime: Runtime,
+    pub bucket: Folder,
 }
 
 /// A command that runs on, and what it has printed.
-struct Running {
+pub struct Running {
     process: Restarted,
     output: PathBuf,
 }
 
 impl Running {
-    fn start(mut command: Command, output: &Path) -> Self {
+    pub fn start(mut command: Command, output: &Path) -> Self {
         let file = || File::options().create(true).append(true).open(output).unwrap();
         let process = Restarted(command.stdin(Stdio::null()).stdout(file()).stderr(file()).spawn().unwrap());
         Self { process, output: output.into() }
     }
 
-    fn printed(&self) -> String {
+    pub fn printed(&self) -> String {
         fs::read_to_string(&self.output).unwrap()
     }
 
-    fn prints(&mut self, text: &str) {
+    pub fn prints(&mut self, text: &str) {
         until(&format!("{} has {text:?}", self.output.display()), || {
             assert!(self.process.0.try_wait().unwrap().is_none(), "it ended: {}", self.printed());
             self.printed().contains(text).then_some(())
@@ -76,7 +76,7 @@ fn name_of(number: u64) -> String {
 
 impl Rig {
     /// Chain 1 is imported, and has four shards.
-    fn new(slot_ms: &str) -> Self {
+    pub fn new(slot_ms: &str) -> Self {
         let (server, mut cluster) = (S3Server::start(), Cluster::stopped());
         let (state, file) = (server.url("state"), cluster.dir.path().join("dump"));
         fs::write(&file, dump(&accounts())).unwrap();
@@ -89,11 +89,11 @@ impl Rig {
         Self { cluster, server, runtime: Runtime::new().unwrap(), bucket }
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.cluster.dir.path().join(name)
     }
 
-    fn publisher(&self, name: &str, flags: &[&str]) -> Running {
+    pub fn publisher(&self, name: &str, flags: &[&str]) -> Running {
         let mut publish = self.cluster.command(&["publish", "--to", &self.server.url("public")]);
         publish.args(flags);
         Running::start(publish, &self.path(name))
@@ -119,7 +119,7 @@ impl Rig {
     }
 
     /// A transaction on each chain. Gives the last one's block, once it is final.
-    fn send(&self, round: u64) -> u64 {
+    pub fn send(&self, round: u64) -> u64 {
         let (gateway, payee) = (self.cluster.gateway(0), Address::with_last_byte(100 + round as u8));
         let sign =
             |call: Unsigned, nonce| call.sign(dev_accounts()[0], nonce, &mut Signer::new(0), ChainIds::TEST);
@@ -159,6 +159,20 @@ impl Rig {
         });
         self.cluster.stop();
         assert!(visit(&self.path("data"), last) > 0);
+        self.cluster.resume(&[]);
+    }
+
+    /// Loses every disk, and the archive's records from this block on.
+    pub fn restore_without(&mut self, first_lost: u64) {
+        self.cluster.stop();
+        fs::remove_dir_all(self.path("data")).unwrap();
+        let archive = Folder::open(&self.server.url("archive"), Some(S3Server::keys())).unwrap();
+        let list = |folder: &str| self.runtime.block_on(archive.list(folder)).unwrap();
+        let (network, first) = (list("").folders.remove(0), format!("{:012}", first_lost - FIRST_BLOCK));
+        for name in list(&network).objects.iter().filter(|name| **name >= first) {
+            self.runtime.block_on(archive.delete(&format!("{network}/{name}"))).unwrap();
+        }
+        exits(0, &mut self.cluster.command(&["restore", "--force"]));
         self.cluster.resume(&[]);
     }
 
@@ -326,16 +340,7 @@ fn exports_that_a_restore_gave_up_are_replaced_and_stop_an_auditor_that_had_them
     let mut auditor = rig.auditor();
     auditor.verifies(busy + 2);
     drop(auditor);
-    rig.cluster.stop();
-    fs::remove_dir_all(rig.path("data")).unwrap();
-    let archive = Folder::open(&rig.server.url("archive"), Some(S3Server::keys())).unwrap();
-    let list = |folder: &str| rig.runtime.block_on(archive.list(folder)).unwrap();
-    let network = list("").folders.remove(0);
-    for name in list(&network).objects.iter().filter(|name| **name >= format!("{:012}", busy - FIRST_BLOCK)) {
-        rig.runtime.block_on(archive.delete(&format!("{network}/{name}"))).unwrap();
-    }
-    exits(0, &mut rig.cluster.command(&["restore", "--force"]));
-    rig.cluster.resume(&[]);
+    rig.restore_without(busy);
 
     publisher.prints("not of the log's history");
     Running::start(rig.verify(&["--follow"]), &rig.path("new.log")).verifies(busy + 30);

@@ -24,6 +24,7 @@ mod makers;
 mod missed_restore;
 mod next_release;
 mod operations;
+mod payments;
 mod ports;
 mod procedures;
 mod recovery;

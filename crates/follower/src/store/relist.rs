@@ -1,11 +1,8 @@
 //! Moves a store from version 1, whose lists of addresses lack some parties, by replaying its own records.
 
 use super::{Row, Store, get};
-use crate::{Error, parties::replay_listing, verify::Wrong};
-use alloy_primitives::B256;
-use flotilla_protocol::{Chain, RecordHeader, Shard, Slot, codec};
-use flotilla_trie::Transition;
-use flotilla_verifier::Witnessed;
+use crate::{Error, parties::replay_listing};
+use flotilla_protocol::{Chain, RecordHeader, Slot, codec};
 use rayon::prelude::*;
 use std::sync::Arc;
 
@@ -41,19 +38,6 @@ impl Store {
     }
 
     fn listed_on(&self, chain: Chain, header: &Arc<RecordHeader>) -> Result<Vec<Row<'_>>, Error> {
-        let slot = header.slot();
-        let block = self.block(header, chain)?.ok_or(Error::Incomplete(slot))?;
-        let old = block
-            .accesses
-            .keys(Shard { chain, bits: 0, index: 0 })
-            .iter()
-            .map(|key| Ok((*key, self.value_at(chain, key, slot - 1)?)));
-        // The roots were checked when the slot was stored.
-        let transition =
-            Transition { old: old.collect::<Result<_, Error>>()?, before: B256::ZERO, after: B256::ZERO };
-        let replayed = replay_listing(self, header, &Witnessed::new(block, vec![transition]));
-        replayed
-            .map(|(_, rows)| rows)
-            .map_err(|invalid| Error::WrongRecord(slot, Wrong::Invalid(invalid).into()))
+        self.replay(header, chain, |witnessed| Ok(replay_listing(self, header, witnessed)?.1))
     }
 }

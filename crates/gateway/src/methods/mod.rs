@@ -16,6 +16,7 @@ mod logs;
 mod logs_after;
 mod network;
 mod next_nonce;
+mod payments;
 mod pending;
 mod polls;
 mod reads;

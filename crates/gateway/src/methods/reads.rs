@@ -43,6 +43,7 @@ pub(super) fn weight(method: &str, params: Option<&str>) -> u32 {
         "eth_getBlockByNumber" | "eth_getBlockByHash" | "eth_getHeaderByNumber" | "eth_getHeaderByHash" => 8,
         "eth_getStorageValues" => 8,
         "eth_getTransactionByBlockNumberAndIndex" | "eth_getTransactionByBlockHashAndIndex" => 8,
+        super::payments::METHOD => 256,
         "eth_call" => 2,
         "eth_feeHistory" => {
             Params::parse(params).and_then(|asked| fee_history_count(&asked)).map_or(1, headers_at_once)
@@ -59,7 +60,7 @@ pub(super) fn arity(method: &str) -> Option<usize> {
         "flotilla_getProof" | "flotilla_getRecordPiece" | "flotilla_getNonce" => 3,
         "flotilla_getWitness" | "flotilla_getGenesisBytes" | "flotilla_getLogsAfter" | "eth_simulateV1" => 2,
         "eth_getUncleByBlockNumberAndIndex" | "eth_getUncleByBlockHashAndIndex" => 2,
-        "eth_getStorageValues" | super::addresses::METHOD => 2,
+        "eth_getStorageValues" | super::addresses::METHOD | super::payments::METHOD => 2,
         "eth_getHeaderByNumber" | "eth_getHeaderByHash" => 1,
         "eth_baseFee" => 0,
         "eth_getUncleCountByBlockNumber" | "eth_getUncleCountByBlockHash" => 1,
@@ -370,6 +371,7 @@ impl Api {
             "flotilla_getTransactionStatus" => self.transaction_status(url, params).await,
             "flotilla_getLogsAfter" => self.logs_after(url, params).await,
             super::addresses::METHOD => self.transactions_by_address(url, params).await,
+            super::payments::METHOD => self.payments_after(url, params).await,
             "flotilla_getJournal" => self.journal(url, params).await,
             _ => Err(super::unserved::not_found(method)),
         }

@@ -66,6 +66,8 @@ enum Undo {
     WarmSlot(usize),
     Store(usize, U256),
     Transient(usize, U256),
+    /// It undoes nothing, and is here to go with the call that made it.
+    Paid(AccountIndex, AccountIndex, U256),
 }
 
 #[derive(Clone, Copy)]
@@ -129,6 +131,7 @@ impl State {
                 Undo::WarmSlot(slot) => self.slots[slot].warm = false,
                 Undo::Store(slot, word) => self.slots[slot].present = word,
                 Undo::Transient(slot, word) => self.transient[slot] = word,
+                Undo::Paid(..) => {}
             }
         }
     }
@@ -252,6 +255,26 @@ impl State {
             }
         }
         self.accounts.iter().zip(moved).filter_map(|((&(_, address), _), moved)| moved.then_some(address))
+    }
+
+    pub fn note_payment(&mut self, from: AccountIndex, to: AccountIndex, amount: U256) {
+        self.undo.push(Undo::Paid(from, to, amount));
+    }
+
+    /// Each payer, payee and amount in calls that stand, in order. Coin that reaches an account after it was destroyed
+    /// is burnt with it unless it is all passed on, so that is no payment.
+    pub fn coin_payments(&self) -> impl Iterator<Item = (Address, Address, U256)> {
+        let (mut burning, address) = (std::collections::BTreeSet::new(), |it| self.accounts.key(it).1);
+        self.undo.iter().filter_map(move |undo| match *undo {
+            Undo::Destroyed(account) if !self.balance(account).is_zero() => {
+                burning.insert(account);
+                None
+            }
+            Undo::Paid(from, to, amount) if !burning.contains(&to) => {
+                Some((address(from), address(to), amount))
+            }
+            _ => None,
+        })
     }
 
     /// The transaction's reads and writes, once it has ended.

@@ -1,0 +1,240 @@
+//! A [`History`] of the index and the archive, with nothing but a cache. Every call blocks.
+//!
+//! It gives a slot only once both have the same record. So a restore from that archive keeps all that it has given.
+
+use crate::{
+    Error, Index, Result,
+    store::{Entry, Origin},
+};
+use alloy_primitives::Address;
+use flotilla_archive::{Archive, ArchiveError};
+use flotilla_gateway::{FinalHeader, History, HistoryError, Listing, PaymentCache, SlotPayments};
+use flotilla_protocol::{
+    Chain, ChainSet, Key, RecordHeader, Slot, SlotInfo, Totals, Value,
+    rpc::shard::{Sighting, Sought, StoredPart},
+};
+use parking_lot::Mutex;
+use std::{
+    convert::Infallible,
+    ops::RangeInclusive,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// It is behind if either store is this far ahead of the other.
+const LAG_MS: u64 = 10_000;
+
+pub struct Reader {
+    index: Index,
+    archive: Archive,
+    head: Mutex<Option<Origin>>,
+    current_at: Mutex<Option<Instant>>,
+    payments: PaymentCache,
+}
+
+/// Which stores have a slot.
+enum Held {
+    Both(SlotInfo),
+    One,
+    Neither,
+}
+
+impl Reader {
+    pub fn new(index: Index, archive: Archive) -> Self {
+        let (head, current_at, payments) = Default::default();
+        Self { index, archive, head, current_at, payments }
+    }
+
+    /// Blocks until a slot that it has announced is given up.
+    pub fn follow(&self, mut announce: impl FnMut(Arc<RecordHeader>)) -> Result<Infallible> {
+        loop {
+            let pause = match self.advance(&mut announce) {
+                Ok(()) => POLL_INTERVAL,
+                Err(error @ (Error::GivenUp(_) | Error::Format(..))) => return Err(error),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot find the newest block");
+                    RETRY_PAUSE
+                }
+            };
+            thread::sleep(pause);
+        }
+    }
+
+    fn advance(&self, announce: &mut impl FnMut(Arc<RecordHeader>)) -> Result<()> {
+        let known = *self.head.lock();
+        let mut next = match known {
+            Some(head) => head.slot + 1,
+            None => self.newest_in_both()?,
+        };
+        loop {
+            let asked_at = Instant::now();
+            let info = match self.held(next) {
+                Ok(Held::Both(info)) => info,
+                Ok(Held::Neither) => {
+                    *self.current_at.lock() = Some(asked_at);
+                    return Ok(());
+                }
+                Ok(Held::One) | Err(_) => match self.past_gap(next)? {
+                    Some(later) => later,
+                    None => return Ok(()),
+                },
+            };
+            let (origin, last) = (Origin::of_archived(&info), *self.head.lock());
+            if let Some(last) = last.filter(|last| !origin.follows(last)) {
+                // Past a gap, only the archive shows that its history has not changed.
+                match self.archived_as(&last) {
+                    Err(Error::Unlike(block)) => return Err(Error::GivenUp(block)),
+                    same => same?,
+                };
+            }
+            (*self.head.lock(), next) = (Some(origin), origin.slot);
+            if matches!(self.held(next + self.lag()), Ok(Held::Neither)) {
+                *self.current_at.lock() = Some(asked_at);
+            }
+            announce(info.header);
+            next += 1;
+        }
+    }
+
+    fn lag(&self) -> Slot {
+        LAG_MS.div_ceil(self.index.params.slot_ms).max(2)
+    }
+
+    /// A slot that both have, some way after one that only one has. Reads of the gap say what is wrong with it.
+    fn past_gap(&self, slot: Slot) -> Result<Option<SlotInfo>> {
+        if matches!(self.held(slot + self.lag())?, Held::Neither) {
+            return Ok(None);
+        }
+        let newest = self.newest_in_both()?;
+        let (_, info) = self.entry_and_info(newest.max(slot))?;
+        Ok(Some(info))
+    }
+
+    fn newest_in_both(&self) -> Result<Slot> {
+        for slot in (1..=self.index.newest()?.unwrap_or(0)).rev() {
+            match self.held(slot) {
+                Ok(Held::Both(_)) => return Ok(slot),
+                Err(error) if !error.is_loss() && !matches!(error, Error::Unlike(_)) => return Err(error),
+                _ => {}
+            }
+        }
+        Err(Error::NothingShared)
+    }
+
+    fn archived(&self, slot: Slot) -> Result<SlotInfo, ArchiveError> {
+        self.index.runtime.block_on(self.archive.info(slot))
+    }
+
+    /// From an archive whose record the entry was made from.
+    fn archived_as(&self, origin: &Origin) -> Result<SlotInfo> {
+        let mut failure = None;
+        for copy in self.archive.copies() {
+            match self.index.runtime.block_on(copy.info(origin.slot)) {
+                Ok(info) if Origin::of_archived(&info) == *origin => return Ok(info),
+                Ok(_) => failure = Some(Error::Unlike(self.index.number(origin.slot))),
+                Err(error) => failure = failure.or(Some(error.into())),
+            }
+        }
+        Err(failure.expect("there is an archive"))
+    }
+
+    fn entry_and_info(&self, slot: Slot) -> Result<(Entry, SlotInfo)> {
+        let entry = self.index.entry(slot)?;
+        self.archived_as(&entry.origin).map(|info| (entry, info))
+    }
+
+    fn held(&self, slot: Slot) -> Result<Held> {
+        match self.entry_and_info(slot) {
+            Ok((_, info)) => Ok(Held::Both(info)),
+            Err(Error::Store(error)) if error.is_not_found() => Ok(Held::One),
+            Err(Error::Missing(_)) => match self.archived(slot) {
+                Err(error) if error.is_not_found() => Ok(Held::Neither),
+                found => Ok(found.map(|_| Held::One)?),
+            },
+            Err(error) => Err(error),
+        }
+    }
+
+    fn read_payments(&self, slot: Slot) -> Result<SlotPayments> {
+        let entry = self.index.entry(slot)?;
+        match self.archived_as(&entry.origin) {
+            // Old records may be moved away, or lost. One that a restore gave up would have taken the newest with it.
+            Err(Error::Store(error)) if error.is_loss() || error.is_cold() => {
+                let head = self.head.lock().expect("only announced slots are asked for");
+                self.archived_as(&head)?
+            }
+            archived => archived?,
+        };
+        let Origin { record, parent, .. } = entry.origin;
+        Ok(SlotPayments { record, parent, payments: self.index.rows(&entry)? })
+    }
+}
+
+impl History for Reader {
+    fn chains(&self) -> ChainSet {
+        self.index.params.all_chains()
+    }
+
+    fn current_at(&self) -> Option<Instant> {
+        *self.current_at.lock()
+    }
+
+    fn header(&self, slot: Slot) -> Result<Option<FinalHeader>, HistoryError> {
+        if slot == 0 {
+            return Ok(Some(FinalHeader {
+                record: RecordHeader::genesis(&self.index.params).into(),
+                roots: None,
+            }));
+        }
+        let (_, SlotInfo { header, roots, .. }) = self.entry_and_info(slot)?;
+        Ok(Some(FinalHeader { record: header, roots }))
+    }
+
+    fn parts(
+        &self,
+        chain: Chain,
+        slot: Slot,
+        frames: RangeInclusive<u32>,
+    ) -> Result<Vec<StoredPart>, HistoryError> {
+        if slot == 0 {
+            return Ok(Vec::new());
+        }
+        let record = self.index.runtime.block_on(self.archive.block(slot, chain))?;
+        if record.header.hash() != self.index.entry(slot)?.origin.record {
+            return Err(Error::Unlike(self.index.number(slot)).into());
+        }
+        let (mut parts, mut before) = (Vec::new(), Totals::default());
+        for encoded in record.blocks.into_values().flatten() {
+            let part = encoded.decode()?;
+            if part.frame > *frames.end() {
+                break;
+            }
+            parts.extend(frames.contains(&part.frame).then_some(StoredPart { before, part: encoded }));
+            before += part.totals();
+        }
+        Ok(parts)
+    }
+
+    fn value(&self, _: Chain, _: &Key, _: Slot) -> Result<Value, HistoryError> {
+        Err(Error::Unserved("state").into())
+    }
+
+    fn prove(&self, _: Chain, _: &[Key], _: Slot) -> Result<Vec<u8>, HistoryError> {
+        Err(Error::Unserved("state").into())
+    }
+
+    fn locate(&self, _: Sought) -> Result<Sighting, HistoryError> {
+        Err(Error::Unserved("index of transactions' hashes").into())
+    }
+
+    fn listings(&self, _: Address, _: &Listing, _: usize) -> Result<Vec<Listing>, HistoryError> {
+        Err(Error::Unserved("lists of addresses' transactions").into())
+    }
+
+    fn payments(&self, slot: Slot) -> Result<Arc<SlotPayments>, HistoryError> {
+        Ok(self.payments.get_or_read(slot, || self.read_payments(slot))?)
+    }
+}

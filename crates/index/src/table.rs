@@ -1,0 +1,187 @@
+//! Rows as a Parquet file. There is no I/O here.
+//!
+//! Every table's first column is `block_number`. Hashes, addresses and amounts are big-endian bytes. The BLAKE3 hash of
+//! the rest of the file lies just before its footer, where other readers pass over it, so that no damage is parsed.
+
+use alloy_primitives::FixedBytes;
+use bytes::Bytes;
+use flotilla_protocol::{ChainIds, codec};
+use parquet::{
+    basic::Compression,
+    column::reader::get_typed_column_reader,
+    data_type::{ByteArray, DataType, FixedLenByteArrayType, Int64Type},
+    errors::{ParquetError, Result},
+    file::{
+        properties::WriterProperties,
+        reader::{FileReader, RowGroupReader, SerializedFileReader},
+        writer::{SerializedFileWriter, SerializedRowGroupWriter},
+    },
+    schema::parser::parse_message_type,
+};
+use serde::Serialize;
+
+const GROUP_ROWS: usize = 1 << 16;
+const HASH_BYTES: usize = 32;
+
+/// `None` is null.
+pub type Fixed<const N: usize> = Option<FixedBytes<N>>;
+
+pub trait Row: Serialize + Sized {
+    const TABLE: &str;
+    /// Those after `block_number`, in Parquet's notation.
+    const COLUMNS: &str;
+
+    /// Gives each of those columns in turn.
+    fn write(rows: &[Self], ids: ChainIds, sink: &mut Sink) -> Result<()>;
+    fn read(columns: &mut Columns, ids: ChainIds) -> Result<Vec<Self>>;
+}
+
+pub struct Sink<'a>(SerializedRowGroupWriter<'a, Vec<u8>>);
+
+/// Each column has a value for every row.
+pub struct Columns<'a> {
+    group: Box<dyn RowGroupReader + 'a>,
+    next: usize,
+}
+
+fn malformed(what: &str) -> ParquetError {
+    ParquetError::General(what.into())
+}
+
+impl Sink<'_> {
+    fn column<T: DataType>(&mut self, cells: impl Iterator<Item = Option<T::T>>) -> Result<()> {
+        let mut levels = Vec::new();
+        let values = Vec::from_iter(cells.inspect(|cell| levels.push(i16::from(cell.is_some()))).flatten());
+        let mut column = self.0.next_column()?.expect("the schema has it");
+        column.typed::<T>().write_batch(&values, Some(&levels), None)?;
+        column.close()
+    }
+
+    pub fn numbers(&mut self, cells: impl Iterator<Item = u64>) -> Result<()> {
+        self.column::<Int64Type>(cells.map(|number| Some(number.cast_signed())))
+    }
+
+    pub fn bytes<const N: usize>(&mut self, cells: impl Iterator<Item = Fixed<N>>) -> Result<()> {
+        self.column::<FixedLenByteArrayType>(
+            cells.map(|cell| cell.map(|it| ByteArray::from(it.to_vec()).into())),
+        )
+    }
+}
+
+impl Columns<'_> {
+    fn column<T: DataType, Cell>(
+        &mut self,
+        convert: impl Fn(T::T) -> Option<Cell>,
+    ) -> Result<Vec<Option<Cell>>> {
+        let (about, place) = (self.group.metadata(), self.next);
+        self.next += 1;
+        if about.columns().get(place).is_none_or(|column| column.column_type() != T::get_physical_type()) {
+            return Err(malformed("a column is missing, or of another type"));
+        }
+        let (rows, mut levels, mut values) = (about.num_rows() as usize, Vec::new(), Vec::new());
+        let mut reader = get_typed_column_reader::<T>(self.group.get_column_reader(place)?);
+        if reader.read_records(rows, Some(&mut levels), None, &mut values)?.0 != rows {
+            return Err(malformed("a column is cut short"));
+        }
+        // A required column has no levels.
+        levels.resize(rows, 1);
+        let mut values = values.into_iter().map(convert);
+        Ok(levels.into_iter().map(|level| (level > 0).then(|| values.next().flatten()).flatten()).collect())
+    }
+
+    pub fn numbers(&mut self) -> Result<Vec<u64>> {
+        let cells = self.column::<Int64Type, _>(|number| Some(number.cast_unsigned()))?;
+        cells.into_iter().collect::<Option<_>>().ok_or_else(|| malformed("a number is null"))
+    }
+
+    pub fn bytes<const N: usize>(&mut self) -> Result<Vec<Fixed<N>>> {
+        self.column::<FixedLenByteArrayType, _>(|cell| cell.data().try_into().ok())
+    }
+}
+
+/// A file ends with its footer, that one's length, and a magic word.
+fn footer_start(file: &[u8]) -> Option<usize> {
+    let (rest, end) = file.split_last_chunk::<8>()?;
+    rest.len().checked_sub(u32::from_le_bytes(*end.first_chunk()?) as usize)
+}
+
+pub fn encode<R: Row>(block: u64, rows: &[R], ids: ChainIds) -> Result<Vec<u8>> {
+    let schema = format!("message {} {{ required int64 block_number; {} }}", R::TABLE, R::COLUMNS);
+    let properties = WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
+    let mut writer = SerializedFileWriter::new(
+        Vec::new(),
+        parse_message_type(&schema)?.into(),
+        properties.build().into(),
+    )?;
+    for rows in rows.chunks(GROUP_ROWS) {
+        let mut sink = Sink(writer.next_row_group()?);
+        sink.numbers(rows.iter().map(|_| block))?;
+        R::write(rows, ids, &mut sink)?;
+        sink.0.close()?;
+    }
+    let mut file = writer.into_inner()?;
+    let (footer, hash) = (footer_start(&file).expect("it has one"), codec::hash_bytes(&file));
+    file.splice(footer..footer, hash);
+    Ok(file)
+}
+
+/// Without its hash, unless it is damaged.
+fn unsealed(file: &[u8]) -> Option<Bytes> {
+    let (start, footer) = file.split_at(footer_start(file)?);
+    let (start, hash) = start.split_last_chunk::<HASH_BYTES>()?;
+    let whole = [start, footer].concat();
+    (codec::hash_bytes(&whole) == *hash).then(|| whole.into())
+}
+
+/// `None` if it is damaged.
+pub fn decode<R: Row>(file: &[u8], ids: ChainIds) -> Result<Option<Vec<R>>> {
+    let Some(file) = unsealed(file) else { return Ok(None) };
+    let (reader, mut rows) = (SerializedFileReader::new(file)?, Vec::new());
+    for group in 0..reader.num_row_groups() {
+        rows.extend(R::read(&mut Columns { group: reader.get_row_group(group)?, next: 1 }, ids)?);
+    }
+    Ok(Some(rows))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use alloy_primitives::{Address, B256, U256};
+    use flotilla_gateway::Payment;
+    use flotilla_protocol::Chain;
+
+    fn payments(count: u32) -> Vec<Payment> {
+        let payment = |index: u32| Payment {
+            chain: Chain::new(1 + (index % 64) as u8).unwrap(),
+            transaction: B256::from(U256::from(index / 2)),
+            index,
+            token: index.is_multiple_of(3).then_some(Address::with_last_byte(index as u8)),
+            from: Address::repeat_byte(1),
+            to: Address::with_last_byte(!index as u8),
+            value: U256::MAX - U256::from(index),
+        };
+        (0..count).map(payment).collect()
+    }
+
+    #[test]
+    fn rows_come_back_from_a_file_that_any_reader_opens() {
+        for count in [0, 1, GROUP_ROWS as u32 + 5] {
+            let file = encode(7, &payments(count), ChainIds::TEST).unwrap();
+            assert_eq!(decode(&file, ChainIds::TEST).unwrap(), Some(payments(count)));
+            let plain = SerializedFileReader::new(Bytes::from(file)).unwrap();
+            assert_eq!(plain.get_row_iter(None).unwrap().map(Result::unwrap).count(), count as usize);
+        }
+    }
+
+    #[test]
+    fn every_damaged_byte_and_every_cut_is_seen() {
+        let file = encode(7, &payments(4), ChainIds::TEST).unwrap();
+        for place in 0..file.len() {
+            let mut damaged = file.clone();
+            damaged[place] ^= 1;
+            for bytes in [&damaged[..], &file[..place]] {
+                assert_eq!(decode::<Payment>(bytes, ChainIds::TEST).unwrap(), None);
+            }
+        }
+    }
+}
