@@ -61,7 +61,7 @@ pub use label::check_network;
 pub use ledger::Ledger;
 pub use legacy::{Unheaded, describe, rehead};
 pub use prune::{PruneError, Pruned, prune};
-pub use salvage::{ChainDisk, Soundness, StoredSlot, check_snapshot};
+pub use salvage::{ChainDisk, Soundness, StoredSlot, check_newest_of_snapshot, check_snapshot};
 pub use snapshot::{snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources};
 pub use state::leaves;
 pub use stored::Stored;

@@ -136,13 +136,29 @@ pub(crate) async fn whole(archive: &Archive, name: String) -> Result<Option<byte
 
 /// Reads every object of a snapshot.
 pub async fn check_snapshot(archive: &Archive, shard: Shard, name: &str) -> Result<Soundness, ArchiveError> {
+    check_newest_of_snapshot(archive, shard, name, u64::MAX).await
+}
+
+/// Reads all of its state, and about so many of the newest rows of its index.
+pub async fn check_newest_of_snapshot(
+    archive: &Archive,
+    shard: Shard,
+    name: &str,
+    mut rows: u64,
+) -> Result<Soundness, ArchiveError> {
     let Some(snapshot) = read_snapshot(archive, shard, name).await? else { return Ok(Soundness::Useless) };
     let get = |name| whole(archive, name);
     let is_there = async |object: Option<_>| object.is_some();
     if !stream::iter(snapshot.state_objects()).map(get).buffered(OBJECTS_AT_ONCE).try_all(is_there).await? {
         return Ok(Soundness::Useless);
     }
-    let chunks = stream::iter(snapshot.index.chunks()).map(async |chunk| {
+    let mut newest = Vec::from_iter(snapshot.index.chunks());
+    newest.reverse();
+    newest.retain(|chunk| {
+        let left = rows.saturating_sub(chunk.rows.into());
+        std::mem::replace(&mut rows, left) > 0
+    });
+    let chunks = stream::iter(newest).map(async |chunk| {
         archive.whole_object(&chunk.object(), |bytes| chunk.decode(bytes).is_some()).await
     });
     let has_index = chunks.buffered(OBJECTS_AT_ONCE).try_all(is_there).await?;

@@ -17,6 +17,7 @@ mod remains;
 mod revocations;
 mod round;
 mod sequel;
+mod skim;
 mod survey;
 #[cfg(test)]
 mod tests;

@@ -11,7 +11,7 @@ use crate::{
     round::{Inventory, PIECES, Round},
     sequel::{Fork, Sequel, ledgers_of},
     survey::Survey,
-    tree::{Path, Point},
+    tree::{Path, Point, WINDOW},
 };
 use alloy_primitives::B256;
 use flotilla_archive::Archive;
@@ -84,6 +84,11 @@ impl Plan {
         if let count @ 1.. = survey.keep_only(&path).await? {
             report +=
                 &format!("{count} archived records are damaged or not of this history, and are set aside\n");
+        }
+        if let count @ 1.. = survey.skimmed.len() as u64 * WINDOW {
+            report += &format!(
+                "{count} old records are listed and linked, but only every {WINDOW}th header was read\n"
+            );
         }
         if let count @ 1.. = survey.unreadable.len() {
             report += &format!("{count} old records are out of reach, and were not checked\n");

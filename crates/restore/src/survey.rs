@@ -1,4 +1,4 @@
-//! Reads every archived header and all that was gathered into [`Evidence`], and then makes the archives hold one history.
+//! Reads the archived headers and all that was gathered into [`Evidence`], and then makes the archives hold one history.
 
 use crate::{
     decide::{Choice, Consent, Evidence, Snapshot},
@@ -6,11 +6,12 @@ use crate::{
     holdings::Mark,
     remains::Remains,
     round::{PIECES, RECORDS_AT_ONCE, Round},
-    tree::{Path, Point, Sources, Tree},
+    skim,
+    tree::{Path, Point, Sources, Tree, WINDOW},
 };
 use flotilla_archive::{ArchiveError, Finding};
 use flotilla_chain::{
-    check_snapshot, snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources,
+    check_newest_of_snapshot, snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources,
 };
 use flotilla_protocol::{Branch, RecordHash, RecordHeader, Shard, Slot, SlotInfo, cluster::Cluster};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
@@ -21,6 +22,11 @@ use std::{
 };
 
 const HEADERS_AT_ONCE: usize = 32;
+/// So much of each shard's index is read. The rest grows with the network's age, and chain nodes check it as they use it.
+const INDEX_ROWS: u64 = 1 << 25;
+
+/// What each archive that lists a slot gives for it.
+type Headers = Vec<(usize, std::result::Result<SlotInfo, ArchiveError>)>;
 
 pub struct Survey<'a> {
     pub round: &'a Round<'a>,
@@ -35,6 +41,8 @@ pub struct Survey<'a> {
     damaged: Vec<(Slot, usize)>,
     /// The oldest slot of a header that an archive gave, or that a disk has as its newest final one.
     oldest_seen: Slot,
+    /// The last slots of the windows that were [skimmed](skim).
+    pub skimmed: Vec<Slot>,
     /// The headers that had to be made again.
     reheaded: BTreeMap<Slot, Vec<SlotInfo>>,
 }
@@ -42,12 +50,37 @@ pub struct Survey<'a> {
 impl<'a> Survey<'a> {
     /// Only reads.
     pub async fn of(cluster: &Cluster, round: &'a Round<'a>, consent: Consent) -> Result<Self> {
-        let (archives, mut listed) = (round.archive.copies(), Vec::new());
-        for archive in archives.iter() {
+        let mut listed = Vec::new();
+        for archive in round.archive.copies() {
             listed.push(archive.slots().await?);
         }
-        let (slots, evidence) = outline(cluster, round, &listed, consent);
+        let mut survey = Self::read(cluster, round, consent, listed, true).await?;
+        let Some(&skimmed) = survey.skimmed.last() else { return Ok(survey) };
+        survey.check_snapshots(consent).await?;
+        // Skimming serves only for one history, of which no skimmed record is needed.
+        let is_enough = survey.evidence.tree.tips().count() == 1
+            && matches!(&survey.evidence.choices(consent)[..], [it] if it.bases.needed_from > skimmed);
+        if is_enough { Ok(survey) } else { Self::read(cluster, round, consent, survey.listed, false).await }
+    }
+
+    async fn read(
+        cluster: &Cluster,
+        round: &'a Round<'a>,
+        consent: Consent,
+        listed: Vec<BTreeSet<Slot>>,
+        may_skim: bool,
+    ) -> Result<Self> {
+        let (mut notable, evidence) = outline(cluster, round, &listed, consent);
         let mut snapshots = list_snapshots(round, &evidence.shards).await?;
+        let mut slots = BTreeSet::from_iter(listed.iter().flatten().chain(&notable).copied());
+        notable.extend(evidence.tree.ends().iter().chain(snapshots.keys()));
+        let newest_from = |&shard: &Shard| {
+            let mut all = snapshots.values().rev().flatten();
+            all.find(|(of, ..)| of.includes(shard)).map_or(0, |(.., from)| *from)
+        };
+        let needed = evidence.shards.iter().map(newest_from).min().filter(|_| may_skim).unwrap_or(0);
+        let windows = skim::windows(&listed, &notable, needed, cluster.params.slot_ms);
+        slots.retain(|slot| slot % WINDOW == 0 || !windows.contains(&slot.next_multiple_of(WINDOW)));
         let (unreadable, reheaded) = Default::default();
         let heads = evidence.disks.values().filter_map(|disk| Some(disk.newest_final?.slot));
         let oldest_seen = heads.min().unwrap_or(Slot::MAX);
@@ -59,17 +92,27 @@ impl<'a> Survey<'a> {
             unreadable,
             damaged: Vec::new(),
             oldest_seen,
+            skimmed: Vec::new(),
             reheaded,
         };
 
-        let read = async |&slot: &Slot| {
+        let archives = round.archive.copies();
+        let read = async |slot: Slot| {
             let holders = archives.iter().enumerate().filter(|(index, _)| listed[*index].contains(&slot));
             (slot, join_all(holders.map(async |(index, archive)| (index, archive.info(slot).await))).await)
         };
-        let mut archived = stream::iter(&slots).map(read).buffered(HEADERS_AT_ONCE);
+        let mut archived = stream::iter(slots.iter().copied()).map(&read).buffered(HEADERS_AT_ONCE);
         let mut parents = vec![Arc::new(RecordHeader::genesis(&cluster.params))];
         let bar = ProgressBar::new(slots.len() as u64);
         while let Some((slot, headers)) = archived.next().await {
+            if windows.contains(&slot) && survey.skim(slot, &headers).is_none() {
+                let mut between = stream::iter(slot + 1 - WINDOW..slot).map(&read).buffered(HEADERS_AT_ONCE);
+                while let Some((slot, headers)) = between.next().await {
+                    for info in survey.add_archived(slot, headers) {
+                        survey.follow_anchors(&info.header).await?;
+                    }
+                }
+            }
             let mut known = survey.add_archived(slot, headers);
             known.extend(survey.add_gathered(cluster, slot, &parents, consent.longest_stop_days).await?);
             for info in known.iter().filter(|info| info.is_final) {
@@ -104,11 +147,17 @@ impl<'a> Survey<'a> {
         Ok(())
     }
 
-    fn add_archived(
-        &mut self,
-        slot: Slot,
-        headers: Vec<(usize, std::result::Result<SlotInfo, ArchiveError>)>,
-    ) -> Vec<SlotInfo> {
+    /// `None` if the headers before this one must be read after all.
+    fn skim(&mut self, slot: Slot, headers: &Headers) -> Option<()> {
+        let (info, mut sources) = (headers.first()?.1.as_ref().ok()?, Sources::default());
+        for (index, other) in headers {
+            other.as_ref().ok().filter(|other| other.header == info.header)?;
+            sources.archives |= Sources::archive(*index).archives;
+        }
+        self.evidence.tree.skim(info, sources).map(|()| self.skimmed.push(slot))
+    }
+
+    fn add_archived(&mut self, slot: Slot, headers: Headers) -> Vec<SlotInfo> {
         let mut known = Vec::new();
         for (index, header) in headers {
             match header {
@@ -193,8 +242,8 @@ impl<'a> Survey<'a> {
         Ok(records)
     }
 
-    /// Decides, having read all of each snapshot and record that the choice depends on. It writes nothing.
-    pub async fn decide(&mut self, consent: Consent) -> Result<Choice> {
+    /// Reads each snapshot that a choice depends on, once.
+    async fn check_snapshots(&mut self, consent: Consent) -> Result<()> {
         let mut is_read = false;
         while !std::mem::replace(&mut is_read, true) {
             let mut choices = self.evidence.choices(consent);
@@ -207,13 +256,20 @@ impl<'a> Survey<'a> {
                     &mut self.evidence.snapshots.get_mut(&shard).expect("a choice names it")[index];
                 if snapshot.soundness.is_none() {
                     let object = format!("{}/{}", snapshot_folder(shard), snapshot.name);
-                    let checked = check_snapshot(self.round.archive, shard, &snapshot.name).await;
+                    let checked =
+                        check_newest_of_snapshot(self.round.archive, shard, &snapshot.name, INDEX_ROWS).await;
                     snapshot.soundness =
                         Some(checked.map_err(|cause| Error::Snapshot(object, cause.to_string()))?);
                     is_read = false;
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Decides, having read each snapshot and record that the choice depends on. It writes nothing.
+    pub async fn decide(&mut self, consent: Consent) -> Result<Choice> {
+        self.check_snapshots(consent).await?;
         self.check_view(&self.evidence.choices(consent))?;
         let choice = self.evidence.decide(consent)?;
         let path = self.evidence.tree.path(choice.end);
@@ -315,7 +371,7 @@ impl<'a> Survey<'a> {
     }
 }
 
-/// The slots that anything is known of, and the evidence that needs no record read.
+/// The slots that disks and earlier restores know of, and the evidence that needs no record read.
 fn outline(
     cluster: &Cluster,
     round: &Round,
@@ -324,11 +380,11 @@ fn outline(
 ) -> (BTreeSet<Slot>, Evidence) {
     let disks =
         BTreeMap::from_iter(round.inventories.iter().map(|(node, it)| (node.clone(), it.holdings.clone())));
-    let mut slots = BTreeSet::from_iter(listed.iter().flatten().copied());
-    slots.extend(round.inventories.values().flat_map(|inventory| inventory.pieces.keys()));
+    let mut slots = BTreeSet::from_iter(round.inventories.values().flat_map(|it| it.pieces.keys().copied()));
     slots.extend(disks.values().filter_map(|disk| Some(disk.newest_final?.slot)));
     // The record that an old restore ended at may have been moved off since, and then tells nothing.
-    let is_telling = |base: &Point| slots.contains(&base.slot) || base.slot > round.newest_archived;
+    let is_known = |slot| listed.iter().chain([&slots]).any(|slots| slots.contains(&slot));
+    let is_telling = |base: &Point| is_known(base.slot) || base.slot > round.newest_archived;
     let telling = |mark: Mark| Mark { base: mark.base.filter(is_telling), ..mark };
     let restores = Vec::from_iter(round.last_plans.iter().map(|plan| telling(plan.mark)));
     slots.extend(restores.iter().filter_map(|mark| Some(mark.base?.slot)));

@@ -16,7 +16,7 @@ use std::{
     str::FromStr,
 };
 
-const WINDOW: Slot = BLOCK_HASH_WINDOW as Slot;
+pub const WINDOW: Slot = BLOCK_HASH_WINDOW as Slot;
 const FIRST_CHAIN: Chain = Chain::new(1).unwrap();
 
 /// Names a record, and so all before it.
@@ -80,7 +80,16 @@ pub struct Outline {
     block: B256,
 }
 
-/// Consecutive records with the same sources, branch and shards, and no [pause] between them.
+impl Outline {
+    fn of(SlotInfo { header, roots, .. }: &SlotInfo) -> Self {
+        let shard_bits =
+            roots.as_ref().map(|all| all.iter().map(|it| it.shards.len().max(1).ilog2() as u8).collect());
+        let SlotEnv { branch, timestamp, settings, .. } = header.env;
+        Self { branch, timestamp, settings, shard_bits, block: header.evm_hash(FIRST_CHAIN) }
+    }
+}
+
+/// Consecutive records with the same sources, branch and shards, and no [pause] between them unless they were skimmed.
 /// No other record shares a slot with any but the last.
 pub struct Span {
     pub first: Slot,
@@ -131,8 +140,25 @@ impl Tree {
         span
     }
 
-    pub fn add(&mut self, SlotInfo { header, roots, .. }: &SlotInfo, sources: Sources, is_labelled: bool) {
-        let (env, point) = (&header.env, Point::of(header));
+    /// The slots at which a span must end.
+    pub fn ends(&self) -> &BTreeSet<Slot> {
+        &self.ends
+    }
+
+    /// Adds a whole [window](crate::skim) by its last record, unless that shows a change or no link.
+    pub fn skim(&mut self, info: &SlotInfo, sources: Sources) -> Option<()> {
+        let (start, after) = (info.header.slot() - WINDOW, Outline::of(info));
+        let span = only(self.at(start)).filter(|span| span.children == 0 && span.sources == sources)?;
+        let before = span.header.as_ref()?;
+        let expected = (info.header.env.ancestor_hash(FIRST_CHAIN, start), after.branch, &after.shard_bits);
+        let last = ((before.block, before.branch, &before.shard_bits) == expected).then_some(span.last)?;
+        let span = Span { last: Point::of(&info.header), header: Some(after), ..self.spans.remove(&last)? };
+        self.spans.insert(span.last, span);
+        Some(())
+    }
+
+    pub fn add(&mut self, info: &SlotInfo, sources: Sources, is_labelled: bool) {
+        let (env, point) = (&info.header.env, Point::of(&info.header));
         assert!(
             self.spans.keys().next_back().is_none_or(|newest| newest.slot <= env.slot),
             "slots out of order"
@@ -143,17 +169,7 @@ impl Tree {
         if span.header.is_some() {
             return;
         }
-        let shard_bits =
-            roots.as_ref().map(|all| all.iter().map(|it| it.shards.len().max(1).ilog2() as u8).collect());
-        span.began = env.timestamp;
-        let block = header.evm_hash(FIRST_CHAIN);
-        span.header = Some(Outline {
-            branch: env.branch,
-            timestamp: env.timestamp,
-            settings: env.settings,
-            shard_bits,
-            block,
-        });
+        (span.began, span.header) = (env.timestamp, Some(Outline::of(info)));
         let Some(slot) = env.slot.checked_sub(1) else { return };
         let parent = Point { slot, hash: env.parent };
         let is_loose = matches!(self.add_point(parent, false), Span { header: None, parent: None, .. });
