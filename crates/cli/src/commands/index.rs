@@ -3,7 +3,7 @@
 use super::import::create_destination;
 use crate::export_rpc::recorded_slot;
 use anyhow::Result;
-use flotilla_archive::S3Keys;
+use flotilla_archive::{ArchiveError, S3Keys};
 use flotilla_exports::Exports;
 use flotilla_index::{Error, Index, Indexer};
 use std::{thread, time::Duration};
@@ -32,7 +32,9 @@ pub fn once_there<T>(attempt: impl Fn() -> Result<T, Error>) -> Result<T, Error>
             Err(error @ (Error::NoIndex(_) | Error::Exports(NoExports(_)))) => {
                 tracing::warn!(%error, "waiting")
             }
-            Err(Error::Store(error) | Error::Exports(Store(error))) if error.may_pass() => {
+            Err(Error::Store(error) | Error::Exports(Store(error)))
+                if error.may_pass() || matches!(error, ArchiveError::NoDirectory(_)) =>
+            {
                 tracing::warn!(%error, "waiting")
             }
             outcome => return outcome,

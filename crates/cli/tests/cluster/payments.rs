@@ -1,7 +1,7 @@
 //! `index` and `history` on an S3 server, with crashes, bad objects and restores.
 
 use crate::{
-    exports::{FIRST_BLOCK, Rig, Running},
+    exports::{FIRST_BLOCK, OTHER, Rig, Running},
     harness::{flotilla, until},
     ports::{Ports, ports},
 };
@@ -51,9 +51,10 @@ struct Watcher {
 
 impl Watcher {
     fn poll(&mut self, server: &Server, last: u64) -> Result<(), RpcFailure> {
-        let filter = json!({"to": Vec::from_iter((100..110).map(Address::with_last_byte)), "toBlock": U64::from(last)});
+        let payees = Vec::from_iter((100..110).map(Address::with_last_byte));
+        let filter = json!({"to": payees, "toBlock": U64::from(last)});
         let page: Value =
-            server.http.call(None, "flotilla_getPaymentsAfter", json!([filter, self.cursor]))?;
+            server.http.call(Some(OTHER), "flotilla_getPaymentsAfter", json!([filter, self.cursor]))?;
         for payment in page["payments"].as_array().unwrap() {
             assert_eq!((&payment["value"], &payment["token"]), (&json!("0x7"), &Value::Null));
             self.rounds.push(serde_json::from_value::<Address>(payment["to"].clone()).unwrap()[19] - 100);
