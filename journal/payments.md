@@ -36,4 +36,15 @@ Blocks, receipts and logs came almost free, because the server is a follower's A
 
 ## Measured
 
-MEASURED
+`tidewater.toml` on eight chains, by a build at `opt-level` 1 with debug assertions, into a directory in memory. The machine's load was over 100, so only CPU time means anything. The indexer ran three times, and the rest once.
+
+| Transactions, and users | 8,000 and 10,000 | 71,900 and 100,000 |
+|---|---|---|
+| Payments | 17,271 | 147,289 |
+| `index`, a transaction, with its start | 158 to 179 µs | 99 to 103 µs |
+| Its peak memory | 150 MiB | 227 MiB |
+| The index, a transaction | 90 bytes | 86 bytes |
+| `history` giving every payment, a transaction | 9 µs | 7 µs |
+| A follower doing so after a restart | 209 µs | 152 µs |
+
+Both servers gave the same payments, and DuckDB 2.0.1 counted as many in the larger index. The target was 150 µs. The smaller run misses it, and so does a follower that must replay. Nothing was run at 40,000 tx/s.

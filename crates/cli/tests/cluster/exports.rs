@@ -7,7 +7,11 @@ use crate::{
 use alloy_primitives::{Address, B256, U256, keccak256};
 use flotilla_archive::Folder;
 use flotilla_exports::Exports;
-use flotilla_load::{dev_accounts, keys::Signer, traffic::Unsigned};
+use flotilla_load::{
+    dev_accounts,
+    keys::Signer,
+    traffic::{Signed, Unsigned},
+};
 use flotilla_log_server::testing::S3Server;
 use flotilla_protocol::{Chain, ChainIds, Key, Shard, Value};
 use flotilla_trie::MemoryState;
@@ -123,9 +127,15 @@ impl Rig {
         let (gateway, payee) = (self.cluster.gateway(0), Address::with_last_byte(100 + round as u8));
         let sign =
             |call: Unsigned, nonce| call.sign(dev_accounts()[0], nonce, &mut Signer::new(0), ChainIds::TEST);
-        gateway.send(&sign(Unsigned::new(IMPORTED, VAULT, 0, Vec::new(), 100_000), 5 + round));
+        // A busy machine may refuse a send, which these tests are not about.
+        let send = |signed: &Signed| {
+            let receipt = until("it has a receipt", || gateway.offer(signed));
+            assert_eq!(receipt["status"], "0x1");
+            receipt
+        };
+        send(&sign(Unsigned::new(IMPORTED, VAULT, 0, Vec::new(), 100_000), 5 + round));
         let payment = sign(Unsigned::new(OTHER, payee, 7, Vec::new(), 100_000), round);
-        let number = slot_of(&gateway.send(&payment));
+        let number = slot_of(&send(&payment));
         gateway.reaches("final", &payment);
         number
     }
