@@ -3,9 +3,7 @@
 use crate::intake::Claim;
 use alloy_consensus::Transaction as _;
 use alloy_primitives::U256;
-use flotilla_protocol::{
-    EXPIRY_ADDRESS, Key, NONCE_KEY_ADDRESS, SYSTEM_ADDRESS, StateReader, Transaction, rpc::builder::Lane,
-};
+use flotilla_protocol::{Key, StateReader, Transaction, is_state_key, rpc::builder::Lane};
 use flotilla_view::ChainKey;
 use smallvec::SmallVec;
 use std::{
@@ -158,14 +156,15 @@ pub fn time_until(unix_ms: u64) -> Duration {
 /// The keys that a transaction is known to need before it runs: the sender and its nonce, the target and the access list.
 pub fn declared_keys(transaction: &Transaction) -> impl Iterator<Item = ChainKey> + '_ {
     let listed = transaction.envelope.access_list().into_iter().flat_map(|list| list.iter());
-    // The system contract's entries name chains, an expiry's a time and a nonce key's a sequence, not storage.
-    let listed = listed
-        .filter(|item| ![SYSTEM_ADDRESS, EXPIRY_ADDRESS, NONCE_KEY_ADDRESS].contains(&item.address))
-        .flat_map(|item| {
-            let storage = item.storage_keys.iter().map(|slot| Key::Storage(item.address, (*slot).into()));
-            storage.chain([Key::Account(item.address)])
-        });
+    let listed = listed.flat_map(|item| {
+        let storage = item.storage_keys.iter().map(|slot| Key::Storage(item.address, (*slot).into()));
+        storage.chain([Key::Account(item.address)])
+    });
     let accounts = [transaction.signer].into_iter().chain(transaction.envelope.to()).map(Key::Account);
     let nonce = Some(transaction.sender()).filter(Sender::is_keyed).map(|sender| sender.nonce_leaf());
-    accounts.chain(nonce).chain(listed).take(MAX_HINTS).map(|key| (transaction.home, key))
+    accounts
+        .chain(nonce)
+        .chain(listed.filter(is_state_key))
+        .take(MAX_HINTS)
+        .map(|key| (transaction.home, key))
 }

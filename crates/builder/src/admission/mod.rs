@@ -5,7 +5,7 @@
 
 use crate::{
     pending::{Pending, Sender},
-    pool::{ACCOUNT_LIMIT, Fit, Pool},
+    pool::{Fit, Pool, SENDER_LIMIT},
 };
 use flotilla_protocol::{Overload, Refusal, rpc::builder::Lane};
 use foldhash::HashMap;
@@ -34,17 +34,17 @@ impl Admission {
 
     /// `closed` means that the log takes no frames for now.
     pub fn check(&mut self, pending: &Pending, pool: &Pool, closed: bool) -> Result<(), Refusal> {
-        let memory_bytes =
-            self.memory_bytes + if pending.lane == Lane::PRIORITY { self.memory_bytes / 8 } else { 0 };
+        let (sender, spare) = (pending.sender(), usize::from(pending.lane == Lane::PRIORITY));
+        let [most, memory_bytes] = [SENDER_LIMIT, self.memory_bytes].map(|limit| limit + spare * limit / 8);
         let reason = match pool.fit(pending) {
             // The pool merges a copy. Refusing it here would call a waiting transaction refused.
             Fit::Occupied => None,
             // Refusing it would strand the ones that were taken, so it may use the spare room.
-            Fit::FillsGap if pool.has_waiting(pending.sender(), 2 * ACCOUNT_LIMIT) => {
+            Fit::FillsGap if sender.is_keyed() && pool.has_waiting(sender, 2 * SENDER_LIMIT) => {
                 Some(Overload::SenderLimit)
             }
             Fit::FillsGap => (pool.bytes() >= 2 * self.memory_bytes).then_some(Overload::PoolFull),
-            Fit::Last if pool.has_waiting(pending.sender(), ACCOUNT_LIMIT) => Some(Overload::SenderLimit),
+            Fit::Last if pool.has_waiting(sender, most) => Some(Overload::SenderLimit),
             Fit::Last if pool.bytes() >= memory_bytes => Some(Overload::PoolFull),
             Fit::Last if closed => Some(Overload::LogFull),
             Fit::Last => self.follows_shed_nonce(pending).then_some(Overload::EarlierNonceRefused),

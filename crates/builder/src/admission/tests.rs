@@ -39,17 +39,23 @@ fn a_shed_nonce_refuses_nothing_under_another_key() {
 }
 
 #[test]
-fn an_accounts_keys_share_its_limit() {
+fn an_accounts_keys_share_one_limit_which_keeps_out_neither_its_own_nonces_nor_its_cancels() {
     let now = Instant::now();
     let (mut pool, mut admission) = (Pool::default(), Admission::new(1 << 30, now));
-    let firsts = [0, 1, 2, 3].map(|key| keyed(1, key, 0, now).transaction);
-    for number in 0..ACCOUNT_LIMIT {
+    let firsts = [1, 2, 3, 4].map(|key| keyed(1, key, 0, now).transaction);
+    for number in 0..SENDER_LIMIT {
         let mut pending = Pending::new(firsts[number % 4].clone(), 0, now);
         pending.nonce = 1 + number as u64 / 4;
         admission.check(&pending, &pool, false).unwrap();
         pool.insert(pending).unwrap();
     }
     let full = Err(Overload::SenderLimit.retry_in(RETRY_AFTER));
-    let sends = [keyed(1, 9, 0, now), keyed(1, 0, 1 << 20, now), keyed(1, 2, 0, now), keyed(3, 9, 0, now)];
-    assert_eq!(sends.map(|it| admission.check(&it, &pool, false)), [full.clone(), full, Ok(()), Ok(())]);
+    let mut cancel = keyed(1, 9, 0, now);
+    cancel.lane = Lane::PRIORITY;
+    for taken in [cancel, keyed(1, 0, 0, now), keyed(1, 2, 0, now), keyed(3, 9, 0, now)] {
+        admission.check(&taken, &pool, false).unwrap();
+    }
+    for refused in [keyed(1, 9, 0, now), keyed(1, 1, 1 << 20, now)] {
+        assert_eq!(admission.check(&refused, &pool, false), full);
+    }
 }

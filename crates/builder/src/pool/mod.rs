@@ -34,8 +34,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-/// The most transactions that one account may have waiting, under all its nonce keys together.
-pub const ACCOUNT_LIMIT: usize = 16_384;
+/// The most transactions that one account may have waiting under its own nonces, and under all its nonce keys together.
+/// They count apart, so that no key can keep a bridge's exit out.
+pub const SENDER_LIMIT: usize = 16_384;
 /// How long a nonce that came early waits for the ones before it. A gateway may then offer it again.
 pub const EARLY_NONCE_WAIT: Duration = Duration::from_secs(5);
 
@@ -172,10 +173,13 @@ impl Pool {
         }
     }
 
-    /// Whether this sender's account has so many transactions waiting.
-    pub fn has_waiting(&self, Sender { home, signer, .. }: Sender, count: usize) -> bool {
-        let own = || self.queues.get(&Sender::own(home, signer)).map_or(0, |queue| queue.transactions.len());
-        self.len >= count && own() + self.keyed.get(&(home, signer)).unwrap_or(&0) >= count
+    /// Whether so many transactions count towards this sender's [limit](SENDER_LIMIT).
+    pub fn has_waiting(&self, sender: Sender, count: usize) -> bool {
+        let waiting = || match sender.is_keyed() {
+            true => self.keyed.get(&sender.account()).copied(),
+            false => self.queues.get(&sender).map(|queue| queue.transactions.len()),
+        };
+        self.len >= count && waiting() >= Some(count)
     }
 
     /// Gives it a place in the order of arrival, unless it has one.
