@@ -8,17 +8,11 @@ pub trait Turn {
     /// Waits until the state has the writes of every earlier call, and gives this one's limits. With `None` it ends at once.
     fn begin(&mut self) -> Option<Limits>;
 
-    /// Later turns see all of these writes, or never any.
+    /// The state takes all of these writes now, or never any.
     fn write(&mut self, committed: Committed);
 
     /// The next call's turn may begin.
     fn end(&mut self);
-
-    /// After the turn of a call that ran ahead. Says whether drafts that begin from now on see its writes, which are given
-    /// again, and those of every earlier call.
-    fn flush(&mut self, _writes: &[(Chain, Key, Value)]) -> bool {
-        true
-    }
 }
 
 /// What a call has done in its turn. Its [`Outcome`](crate::Outcome) follows.

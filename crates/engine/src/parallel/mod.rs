@@ -148,7 +148,7 @@ impl Parallel {
         turn: &mut impl Turn,
     ) -> Option<Outcome> {
         let (shared, scratch) = (&*self.shared, &self.scratch[..1]);
-        let since = shared.flushed.load(Acquire);
+        let since = shared.turns.load(Acquire);
         let mut memory = shared.memory.lock();
         memory.guide.publish(plain.env, state);
         let advice = memory.advice_ahead(shared.options, plain.env);
@@ -185,12 +185,10 @@ impl Parallel {
                     writes.push((mark.chain(), key, value));
                 }
                 self.long = end_commit(shared, serial, &advice.library, (roll, notes));
+                // It is counted before the next turn can begin, but only once the state has the writes.
                 turn.write(Committed::new(&writes, roll));
                 shared.turns.store(last + 1, Release);
                 turn.end();
-                if turn.flush(&writes) {
-                    shared.flushed.fetch_max(last + 1, Release);
-                }
             },
             None,
         );

@@ -47,8 +47,6 @@ pub struct Shared {
     pub memory: Mutex<Memory>,
     /// How many calls that ran ahead have ended their turns.
     pub turns: AtomicU64,
-    /// A draft that begins now sees the writes of so many of them.
-    pub flushed: AtomicU64,
 }
 
 pub struct Serial {
@@ -123,7 +121,6 @@ impl Shared {
             serial: serial.into(),
             memory: Memory { library: library.into(), ..Memory::default() }.into(),
             turns: AtomicU64::new(0),
-            flushed: AtomicU64::new(0),
         })
     }
 }
