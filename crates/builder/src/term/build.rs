@@ -87,7 +87,7 @@ impl Term {
         let began = newest.unwrap_or(self.run.frame_began);
         let on_their_way = began.saturating_duration_since(self.outbox.waiting_since().or(oldest)?);
         let until = began + (on_their_way.min(OVERDUE) / OVERLAPPING).max(OVERLAP_AFTER);
-        (now < until && self.pool.lines.ready() < self.frame_sizes(head).0).then_some(until)
+        (now < until && self.pool.lines.ready() < self.frame_sizes(head, now).0).then_some(until)
     }
 
     pub fn has_full_frame(&self) -> bool {

@@ -25,9 +25,10 @@ use std::{
 
 /// How long one frame may execute, or commit if it is drafted ahead.
 const FRAME_TIME: Duration = Duration::from_millis(10);
-/// A frame that runs ahead is full with this many transactions. From a backlog it takes up to the second figure, which
-/// costs every role less.
+/// A frame that runs ahead is full with this many transactions. While the log is slow it takes up to the second figure, which
+/// costs the log less, but takes 9 ms longer to execute.
 const AHEAD: (usize, usize) = (512, 1024);
+const SLOW_LOG: Duration = Duration::from_millis(100);
 /// While no frame is out and none is full, one with this many transactions is done sooner with the engine's helpers.
 const WORTH_HELPERS: usize = 96;
 /// Frames start to run ahead once fewer than one transaction in so many is [rough](flotilla_engine::Engine::roughness), and
@@ -63,9 +64,12 @@ impl Term {
     }
 
     /// How many new transactions fill a frame, and the most that it takes.
-    pub(super) fn frame_sizes(&self, head: &Head) -> (usize, usize) {
+    pub(super) fn frame_sizes(&self, head: &Head, now: Instant) -> (usize, usize) {
+        let is_log_slow = self.outbox.waiting_since().is_some_and(|since| now >= since + SLOW_LOG);
         match self.manner(head) {
-            Manner::Ahead if self.run.redo.is_none() => (threshold(AHEAD.0).max(2), AHEAD.1),
+            Manner::Ahead if self.run.redo.is_none() => {
+                (threshold(AHEAD.0).max(2), if is_log_slow { AHEAD.1 } else { AHEAD.0 })
+            }
             _ => (FRAME_TRANSACTIONS, FRAME_TRANSACTIONS),
         }
     }
@@ -93,7 +97,7 @@ impl Term {
             self.run.retry_at = Some(now + RETRY_GAP);
             return;
         };
-        let (_, most) = self.frame_sizes(head);
+        let (_, most) = self.frame_sizes(head, now);
         let mut offer = Stage::Offer.time(|| self.pool.offer_up_to(most, gas));
         let offered = take(&mut offer.transactions);
         if let Some(engine) = executor.fork().filter(|_| head.workers > 0 && self.run.redo.is_none()) {
