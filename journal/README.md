@@ -36,6 +36,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Machine code, and programs for single calls](single-calls.md). Partly superseded: its one thread for each target, by [a schedule](scheduling.md).
 - [Flat drafts, and what stale views cost them](flat-drafts.md)
 - [Scheduling by real conflicts](scheduling.md). Superseded: the schedule was [removed](turns.md).
+- [The builder alone, on quiet cores](builder-on-quiet-cores.md)
+- [Queues for market makers](queues.md)
 - [Forecasting counters](forecasts.md)
 - [Hops, fitted offers and slow bundles](hops.md)
 - [Joins, sums and postponed reverts](any-contract.md)

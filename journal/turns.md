@@ -62,6 +62,8 @@ That is at most 1.4 to 1.5 times the old 160,000, and not 2.5. The profile is fl
 
 ## What is left
 
+[It has since been timed on quiet cores,](builder-on-quiet-cores.md) and the first of these was tried.
+
 - **The write-back need not be in the turn.** The baton could carry the last frames' writes for the next turn to look in first.
 - **A frame that runs alone lost a little.** Its meter, its lister and its settling no longer overlap the view's helpers, and one thread encodes it.
 - **Scouts and workers hash the same preludes,** about 1.4 µs each.
