@@ -47,3 +47,11 @@ No error reply proves that bytes never run, since a proxy may hold another copy.
 | **Hold the key until a final block rules the bytes out** | The pool grows by about 15 s of refusals, and those keys are then used again. |
 
 `resend` judged stored bytes by the account's nonce. For keyed bytes that would have said "dropped" of a payment that could still run, so it now reads the key's.
+
+Over one WebSocket on a host with four times as much work as cores, `send` made 21 a second and the sender 606, or 243 while it was opening 1,024 keys. Each took 9.4 and 1.3 ms of the client's CPU, and viem's signature alone takes 0.7. These are single runs.
+
+## The maker's workload
+
+It has not run at full size. At 5,000 a second on that host, through a crash and a reorg, 75,000 of 139,000 sends were refused or expired, and `check` found no wrong result and none held up by another's nonce.
+
+Four simulator seeds at first reported `held-up`. Their networks began under rules 1, where a key does not start at 0 as the generator assumes. `check` now excuses a key's first use there, and those seeds use no keys. So the machine's, the engine's and `check`'s own tests cover that rule, but no simulated cluster does.

@@ -48,7 +48,9 @@ export function createSender(client, { account, maxInFlight = 1024, firstKey, ..
   /** @type {Key[]} */
   const free = [];
   const [takeTurn, untilFinal] = [turns(maxInFlight), finalityWatch(client)];
-  const price = cached(FRESH_MS, () => read(client, "eth_gasPrice", []));
+  const sharedPrice = cached(FRESH_MS, () => read(client, "eth_gasPrice", []));
+  /** One failed read must not fail every call that shared it. @param {AbortSignal} signal */
+  const price = (signal) => sharedPrice().catch(() => read(client, "eth_gasPrice", [], signal));
   const clock = cached(FRESH_MS, () => readClock(client, defaultSignal()));
 
   /**
@@ -68,7 +70,7 @@ export function createSender(client, { account, maxInFlight = 1024, firstKey, ..
 
     async function signAndDeliver() {
       const known = held.nonce ?? nextNonce(client, signer.address, held.key, "pending", signal);
-      const [fee, timeFrom, nonce] = await unlessAborted(signal, Promise.all([givenFee ?? price().then(usualFee), clock(), known]));
+      const [fee, timeFrom, nonce] = await unlessAborted(signal, Promise.all([givenFee ?? price(signal).then(usualFee), clock(), known]));
       held.nonce = nonce;
       const declared = await declareChains(client, { ...call, account: signer, maxFeePerGas: fee, signal });
       const expiry = timeFrom(calledAt) + lifetime;

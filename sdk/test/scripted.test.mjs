@@ -445,3 +445,9 @@ test("a sender never uses a key again whose bytes may yet run, and signs nothing
   assert.deepEqual(placesOf(asked(SEND)), [[1, 3], [2, 3]]);
   assert.throws(() => createSender(client, { firstKey: 0n }), RangeError);
 });
+
+test("a sender's calls do not fail together with a read that they shared", async () => {
+  const { client } = gateway({ eth_gasPrice: [error(-32603, "internal"), result("0x1")], [SEND]: [executed] });
+  const sender = createSender(client);
+  for (const { status } of await Promise.all([1, 2, 3].map(() => sender.send(payment)))) assert.equal(status, "success");
+});
