@@ -19,3 +19,7 @@ It was of 0f9468a4, which has shares but no stream, on 26 shared VMs with 164 co
 - At 100,000 a frame took 36 ms to execute and 11 to encode, while three of the builder's eight cores were idle.
 
 The first start was lost to the script, which started the voters before the archive's server. An empty log rightly stops if it cannot check its archive.
+
+## The second rehearsal's question
+
+Does the [stream](stream.md) shorten the commit on real links, enough to keep? And do the conditions then hold with 512 chain nodes and a capped builder? The cluster is as before, with a few spare machines, so that those whose hosts withhold most can be left out.
