@@ -17,7 +17,10 @@ use parking_lot::Mutex;
 use std::{
     convert::Infallible,
     ops::RangeInclusive,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -31,6 +34,8 @@ pub struct Reader {
     index: Index,
     archive: Archive,
     head: Mutex<Option<Origin>>,
+    /// Whether the archive had the head when it was last asked. A restore may have set that aside.
+    is_confirmed: AtomicBool,
     current_at: Mutex<Option<Instant>>,
     payments: PaymentCache,
 }
@@ -44,8 +49,8 @@ enum Held {
 
 impl Reader {
     pub fn new(index: Index, archive: Archive) -> Self {
-        let (head, current_at, payments) = Default::default();
-        Self { index, archive, head, current_at, payments }
+        let (head, is_confirmed, current_at, payments) = Default::default();
+        Self { index, archive, head, is_confirmed, current_at, payments }
     }
 
     /// Blocks until a slot that it has announced is given up.
@@ -66,7 +71,14 @@ impl Reader {
     fn advance(&self, announce: &mut impl FnMut(Arc<RecordHeader>)) -> Result<()> {
         let known = *self.head.lock();
         let mut next = match known {
-            Some(head) => head.slot + 1,
+            Some(head) => {
+                let archived = self.archived_as(&head);
+                self.is_confirmed.store(archived.is_ok(), Relaxed);
+                if let Err(Error::Unlike(block)) = archived {
+                    return Err(Error::GivenUp(block));
+                }
+                head.slot + 1
+            }
             None => self.newest_in_both()?,
         };
         loop {
@@ -91,6 +103,7 @@ impl Reader {
                 };
             }
             (*self.head.lock(), next) = (Some(origin), origin.slot);
+            self.is_confirmed.store(true, Relaxed);
             if matches!(self.held(next + self.lag()), Ok(Held::Neither)) {
                 *self.current_at.lock() = Some(asked_at);
             }
@@ -179,7 +192,7 @@ impl History for Reader {
     }
 
     fn current_at(&self) -> Option<Instant> {
-        *self.current_at.lock()
+        self.current_at.lock().filter(|_| self.is_confirmed.load(Relaxed))
     }
 
     fn header(&self, slot: Slot) -> Result<Option<FinalHeader>, HistoryError> {
@@ -235,6 +248,9 @@ impl History for Reader {
     }
 
     fn payments(&self, slot: Slot) -> Result<Arc<SlotPayments>, HistoryError> {
+        if !self.is_confirmed.load(Relaxed) {
+            return Ok(self.read_payments(slot)?.into());
+        }
         Ok(self.payments.get_or_read(slot, || self.read_payments(slot))?)
     }
 }

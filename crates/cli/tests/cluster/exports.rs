@@ -172,16 +172,21 @@ impl Rig {
         self.cluster.resume(&[]);
     }
 
-    /// Loses every disk, and the archive's records from this block on.
-    pub fn restore_without(&mut self, first_lost: u64) {
-        self.cluster.stop();
-        fs::remove_dir_all(self.path("data")).unwrap();
+    /// Deletes the archive's records from this block on.
+    pub fn lose_records(&self, first_lost: u64) {
         let archive = Folder::open(&self.server.url("archive"), Some(S3Server::keys())).unwrap();
         let list = |folder: &str| self.runtime.block_on(archive.list(folder)).unwrap();
         let (network, first) = (list("").folders.remove(0), format!("{:012}", first_lost - FIRST_BLOCK));
         for name in list(&network).objects.iter().filter(|name| **name >= first) {
             self.runtime.block_on(archive.delete(&format!("{network}/{name}"))).unwrap();
         }
+    }
+
+    /// Loses those, and every disk.
+    pub fn restore_without(&mut self, first_lost: u64) {
+        self.cluster.stop();
+        fs::remove_dir_all(self.path("data")).unwrap();
+        self.lose_records(first_lost);
         exits(0, &mut self.cluster.command(&["restore", "--force"]));
         self.cluster.resume(&[]);
     }

@@ -76,7 +76,7 @@ impl Watcher {
 
 #[test]
 fn each_payment_comes_once_through_crashes_and_no_bad_object_passes_for_an_empty_one() {
-    let rig = Rig::new("300");
+    let mut rig = Rig::new("300");
     let (_publisher, mut watcher) = (rig.publisher("publish.log", &[]), Watcher::default());
     let (first, second) = (indexer(&rig, "first.log", &[]), indexer(&rig, "second.log", &[]));
     let (server, early) = (Server::start(&rig), rig.send(0));
@@ -117,11 +117,20 @@ fn each_payment_comes_once_through_crashes_and_no_bad_object_passes_for_an_empty
     let archive = Folder::open(&rig.server.url("archive"), Some(S3Server::keys())).unwrap();
     let network = rig.runtime.block_on(archive.list("")).unwrap().folders.remove(0);
     let (cold, unread) = (Server::start(&rig), Server::start(&rig));
-    let Rig { mut cluster, server: s3, runtime, .. } = rig;
-    cluster.stop();
-    runtime.block_on(archive.delete(&format!("{network}/{:012}.record", busy - FIRST_BLOCK))).unwrap();
+    rig.cluster.stop();
+    rig.runtime.block_on(archive.delete(&format!("{network}/{:012}.record", busy - FIRST_BLOCK))).unwrap();
     assert_eq!(Watcher::default().reads_through(&cold, last), [0, 1, 2]);
-    drop(s3);
+    // What a restore has set aside is not given from the cache either.
+    rig.lose_records(busy);
+    until("the server doubts its cache", || {
+        let mut watcher = Watcher::default();
+        watcher
+            .poll(&cold, last)
+            .and_then(|()| watcher.poll(&cold, last))
+            .err()
+            .filter(|_| watcher.rounds == [0])
+    });
+    drop(rig.server);
     let mut watcher = Watcher::default();
     watcher.fails(&unread, last, "unavailable");
     assert_eq!(watcher.next_block, 0);
