@@ -131,10 +131,11 @@ async fn nor_does_a_machine_that_has_the_builder_and_one_of_the_two_voters_left(
 #[tokio::test(flavor = "multi_thread")]
 async fn a_transaction_gets_a_new_slot_if_the_open_one_is_old() {
     let mut rig = Rig::start(slots_of(3_600_000), 1).await;
-    for (user, stopped) in [(1, 0), (2, 30), (3, 60)] {
+    // The last pays on the second's chain. One that shared no key with the redo might pass it, in its old slot.
+    for (user, stopped) in [(1, 0), (2, 30), (4, 60)] {
         rig.move_time(stopped).await;
         rig.settle().await;
-        if user == 3 {
+        if user == 4 {
             rig.log.operator().reorg(1, Vec::new()).await.unwrap();
         }
         let sent = now() + stopped as u64;
