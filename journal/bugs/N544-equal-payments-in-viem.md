@@ -20,4 +20,4 @@ Two payments with the same bytes are the same requests as one payment and its re
 
 **Fix.** [One copy succeeds, and a resend says that it is one](../final-refusals.md#one-success).
 
-**Tests.** `payments.test.mjs`, with viem, ethers and web3.py at four fees, and with the gas and fees set. `sends.test.mjs`: "of many copies of a sync send one succeeds…" and "the next copy of a sync send succeeds in place of one that timed out".
+**Tests.** `equal-payments.test.mjs`, with viem, ethers and web3.py at four fees, and with the gas and fees set. `sends.test.mjs`: "of many copies of a sync send one succeeds…" and "the next copy of a sync send succeeds in place of one that timed out".
