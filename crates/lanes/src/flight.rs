@@ -140,6 +140,8 @@ impl Flight {
         } else {
             (self.is_late, self.allowed) = (age > span, tuning.longest_span);
         }
+        // Nor does a cold builder's rate, so only the wait itself counts.
+        self.is_late &= !path.is_warming || age > tuning.longest_span;
         let is_held_up = is_disturbed || (is_stalled && !age.is_zero());
         self.usual_rate = self.rate.max(self.usual_rate * if is_held_up { 1.0 } else { kept(PEAK_MEMORY) });
 

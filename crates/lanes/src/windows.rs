@@ -32,6 +32,8 @@ pub struct Windows {
 pub struct Path {
     /// A takeover, a redo or a stall of the log is under way or has just ended.
     pub is_recovering: bool,
+    /// The builder is far slower than it soon will be.
+    pub is_warming: bool,
     /// The builder's last report is stale.
     pub is_silent: bool,
     /// At most so many sends wait at the builder for an earlier nonce or a redo.
@@ -46,6 +48,7 @@ impl Default for Path {
     fn default() -> Self {
         Self {
             is_recovering: false,
+            is_warming: false,
             is_silent: false,
             parked: 0,
             commit_wait: Duration::ZERO,
@@ -173,7 +176,14 @@ impl Windows {
             return;
         }
         let elapsed = elapsed.min(self.tuning.response);
-        let overload = self.tuning.patience(path.is_recovering).overload;
+        let is_overloaded = |(stage, backlog): (Overload, &Backlog), line| {
+            let is_warming = path.is_warming && stage == Overload::Execution;
+            let overload = self.tuning.patience(path.is_recovering || is_warming).overload;
+            // A line gets its room only once a cold builder has emptied the common one, which it soon will.
+            let is_queued =
+                is_warming && (Duration::from_nanos(1)..=overload).contains(&backlog.wait(LineId::Common));
+            backlog.wait(line) > overload && !is_queued
+        };
 
         // Leaving an overloaded line is no way to escape its window.
         let common = &self.windows[&LineId::Common];
@@ -189,9 +199,9 @@ impl Windows {
         }
         self.overflow.sort_unstable();
         self.windows.retain(|line, window| {
-            let waits = stages.iter().map(|(reason, backlog)| (backlog.wait(*line), *reason));
-            if let Some((wait, reason)) = waits.max_by_key(|(wait, _)| *wait) {
-                window.follow((wait, reason), overload, elapsed, &self.tuning);
+            let waits = stages.iter().map(|it| (is_overloaded(*it, *line), it.1.wait(*line), it.0));
+            if let Some(worst) = waits.max_by_key(|(is_overloaded, wait, _)| (*is_overloaded, *wait)) {
+                window.follow(worst, elapsed, &self.tuning);
             }
             *line == LineId::Common || !window.is_retired || window.in_flight > 0
         });
@@ -210,8 +220,7 @@ impl Window {
 
     fn follow(
         &mut self,
-        (wait, reason): (Duration, Overload),
-        overload: Duration,
+        (is_shut, wait, reason): (bool, Duration, Overload),
         elapsed: Duration,
         tuning: &Tuning,
     ) {
@@ -219,7 +228,7 @@ impl Window {
         let kept = (-elapsed.as_secs_f64() / memory).exp();
         self.rate = self.rate * kept + std::mem::take(&mut self.served) as f64 / memory;
 
-        let (in_flight, is_shut) = (self.in_flight as f64, wait > overload);
+        let in_flight = self.in_flight as f64;
         self.limit = self.limit.or(is_shut.then(|| Limit::at(self.in_flight, reason)));
         let Some(limit) = &mut self.limit else { return };
         limit.is_shut = is_shut;

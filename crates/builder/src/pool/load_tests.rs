@@ -117,6 +117,7 @@ struct Rig {
     submitted: VecDeque<Vec<Pending>>,
     answers: VecDeque<Vec<(Pending, bool)>>,
     report: Backlog,
+    path: Path,
     /// Who waits for keys, and how often each transaction has missed one.
     waiters: Vec<Ticket>,
     misses: HashMap<Address, u8>,
@@ -144,6 +145,7 @@ impl Rig {
             submitted: [Vec::new()].into(),
             answers: (0..commit_frames).map(|_| Vec::new()).collect(),
             report: Backlog::default(),
+            path: Path::default(),
             waiters: Vec::new(),
             misses: HashMap::default(),
             places: HashMap::default(),
@@ -172,7 +174,7 @@ impl Rig {
             let report = std::mem::replace(&mut self.report, self.pool.lines.backlog());
             self.gateways
                 .iter_mut()
-                .for_each(|it| it.follow(&[(Overload::Execution, &report)], Path::default(), self.now));
+                .for_each(|it| it.follow(&[(Overload::Execution, &report)], self.path, self.now));
         }
         tallies
     }
@@ -397,6 +399,48 @@ fn at_three_times_capacity_all_kinds_are_served_promptly_and_service_then_recove
     rig.run(SECOND, calm);
     assert!(rig.gateways.iter().all(|windows| windows.limited() == 0));
     rig.run(SECOND, calm).into_iter().for_each(assert_unharmed);
+}
+
+/// The main workload's shares: a hot pool's two lanes, one contract on every chain, and the rest. At 10 µs each, it needs the whole builder.
+fn main_mix(times: f64, micros: u64) -> [Source; 4] {
+    let part = |per_frame: f64, source| Source {
+        per_frame: (times * per_frame) as usize,
+        cost: Duration::from_micros(micros),
+        ..source
+    };
+    let family = Source { lanes: 64, is_one_family: true, gas: 500_000, ..SWAPS };
+    [part(640.0, PAYMENTS), part(160.0, family), part(120.0, SWAPS), part(80.0, SWAPS)]
+}
+
+/// As measured: for a quarter of a second most calls miss a key, and have no program.
+#[test]
+fn a_cold_builder_refuses_nothing_that_it_can_serve_once_warm() {
+    let mut rig = Rig { path: Path { is_warming: true, ..Path::default() }, ..Rig::new() };
+    let cold = rig.run(SECOND / 4, main_mix(0.4, 40).map(|source| Source { cold_rounds: 1, ..source }));
+    let warm = rig.run(SECOND / 2, main_mix(0.4, 10));
+    assert!(cold.iter().chain(&warm).all(|it| it.refused + it.late == 0), "{cold:?} {warm:?}");
+}
+
+#[test]
+fn a_cold_builder_still_refuses_a_surge_on_arrival() {
+    let mut rig = Rig { path: Path { is_warming: true, ..Path::default() }, ..Rig::new() };
+    let cold = rig.run(SECOND / 4, main_mix(2.0, 40).map(|source| Source { cold_rounds: 1, ..source }));
+    let warm = rig.run(SECOND * 3 / 4, main_mix(2.0, 10));
+    let (refused, late) =
+        cold.iter().chain(&warm).fold((0, 0), |sum, it| (sum.0 + it.refused, sum.1 + it.late));
+    assert!(late * 8 < refused, "{late} late, {refused} on arrival");
+}
+
+#[test]
+fn in_a_general_surge_a_large_family_is_served_at_least_half_as_often_as_the_rest() {
+    for times in [0.3, 0.6] {
+        let mut rig = Rig::new();
+        // It takes five times as long, so these are 1.5 and 3 times the capacity.
+        rig.run(SECOND, main_mix(times, 50));
+        let [rest, family, ..] = rig.run(2 * SECOND, main_mix(times, 50));
+        let share = |it: Tally| it.served as f64 / (it.served + it.refused + it.late) as f64;
+        assert!(share(family) > share(rest) / 2.0, "{times}: {family:?} {rest:?}");
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use crate::{
     effect::{Effect, Job},
     executor::Executor,
     head::Head,
-    pool::{Delay, FRAME_TRANSACTIONS},
+    pool::Delay,
     redo::LENT_TRANSACTIONS,
     turns::Manner,
 };
@@ -54,7 +54,7 @@ impl Term {
         let [has_redo, has_new] = [self.redo_due(head, now), self.new_due(head, now)].map(is_due);
         let (next, can_run_ahead) = if is_due(self.seal_due(head, now)) {
             (Next::Seal, false)
-        } else if has_redo && (!has_new || redo.is_some_and(|redo| redo.has_turn(self.favours_redo(), now))) {
+        } else if has_redo && (!has_new || redo.is_some_and(|redo| redo.has_turn(self.redo_turn(now), now))) {
             (Next::Redo, redo.is_some_and(|redo| redo.can_lend(head)))
         } else {
             (has_new.then_some(Next::New)?, redo.is_none())
@@ -88,10 +88,6 @@ impl Term {
         let on_their_way = began.saturating_duration_since(self.outbox.waiting_since().or(oldest)?);
         let until = began + (on_their_way.min(OVERDUE) / OVERLAPPING).max(OVERLAP_AFTER);
         (now < until && self.pool.lines.ready() < self.frame_sizes(head, now).0).then_some(until)
-    }
-
-    pub fn has_full_frame(&self) -> bool {
-        self.pool.lines.ready() >= FRAME_TRANSACTIONS
     }
 
     /// Starts at most one frame, or seals the slot.

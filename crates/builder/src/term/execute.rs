@@ -175,6 +175,10 @@ impl Term {
         let dealt_with =
             settled.included.len() + settled.refused.len() + settled.shed.len() + settled.missing.len();
         metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
+        // In a redo most keys that are missed are only withheld.
+        if self.run.redo.is_none() {
+            self.gauge.settled(dealt_with, settled.missing.len(), now);
+        }
 
         for pending in settled.included.iter().step_by(SAMPLE_EVERY) {
             Stage::BeforeExecution.record(began.saturating_duration_since(pending.arrived));

@@ -3,7 +3,7 @@
 //! Near a fault a refusal is promised in 2 s, and a receipt in 10 s. So a send waits past the first only if it is
 //! expected to make the second, and is then not refused until its time is nearly up, whatever happens to the forecast.
 
-use super::{Term, redo::Redoing};
+use super::{Term, pressure::Gauge, redo::Redoing};
 use crate::{head::Head, pending::Pending, pool::FRAME_TRANSACTIONS, redo::Forecast};
 use std::time::{Duration, Instant};
 
@@ -17,6 +17,13 @@ const HELD_BACKLOG: Duration = Duration::from_secs(4);
 const MARGIN: Duration = Duration::from_secs(1);
 /// The oldest sends need the redo to end in time. The newest came later, so the backlog may take this much longer.
 const LATE_BACKLOG: Duration = Duration::from_secs(2);
+/// A redo that has work to do gets this long between two frames of new transactions, which take a third of that.
+const TURN: Duration = Duration::from_millis(30);
+/// The same while sends queue. Many that try to pass must then run again after the redo.
+const LONG_TURN: Duration = Duration::from_millis(200);
+/// And once so many queue that passing cannot keep up. One that passes costs as much as ten that wait for the redo's end.
+const LONGEST_TURN: Duration = Duration::from_secs(1);
+const LONG_QUEUE: usize = 4 * FRAME_TRANSACTIONS;
 
 impl Term {
     /// Lets sends wait for a redo, and for the backlog that it or a takeover leaves, for as long as both will end in time.
@@ -85,10 +92,17 @@ impl Term {
         self.outbox.transactions() >= FRAME_TRANSACTIONS
     }
 
-    /// Whether the redo gets long turns, as it does even once it is too late for those who wait. After a takeover, promise 10
-    /// needs new sends served promptly.
-    pub(super) fn favours_redo(&self) -> bool {
-        self.has_full_frame() && self.trusted.is_none()
+    /// How long the redo goes before new transactions. Its turns stay long even once it is too late for those who wait.
+    pub(super) fn redo_turn(&self, now: Instant) -> Duration {
+        let Gauge { took_over_at, is_holding, tuning, .. } = &self.gauge;
+        // Promise 10 needs new sends served promptly.
+        let is_successor = took_over_at.is_some_and(|at| now < at + tuning.recovery);
+        let has_let_pass = self.run.redo.as_ref().is_some_and(Redoing::has_let_pass);
+        match self.pool.lines.ready() {
+            LONG_QUEUE.. if *is_holding && has_let_pass && !is_successor => LONGEST_TURN,
+            FRAME_TRANSACTIONS.. if !is_successor || self.trusted.is_none() => LONG_TURN,
+            _ => TURN,
+        }
     }
 
     /// If a fault has held a send up past even the longer deadline, a refusal would be late too. So it waits for any

@@ -3,10 +3,15 @@
 use crate::{pending::Pending, pool::Pool, redo::Forecast};
 use flotilla_lanes::Tuning;
 use flotilla_protocol::rpc::builder::Pressure;
-use std::time::{Duration, Instant};
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
 
 /// Gathering a round and fetching its keys takes up to this long with no backlog at all.
 const USUAL_INTAKE: Duration = Duration::from_millis(40);
+/// An offer shows a cold builder if one transaction in so many missed keys, and at least the second figure did.
+const COLD_OFFER: (usize, usize) = (8, 16);
 
 pub struct Gauge {
     pub tuning: Tuning,
@@ -21,6 +26,8 @@ pub struct Gauge {
     intake: (Duration, Instant),
     /// When a batch last took too long for that.
     swamped_at: Option<Instant>,
+    /// From the first of the latest run of cold offers to the last.
+    cold: Option<Range<Instant>>,
     /// When the oldest step that the log has not confirmed was issued.
     pub unconfirmed_since: Option<Instant>,
     /// When the last report was made, and whether it had nothing to say.
@@ -37,6 +44,7 @@ impl Gauge {
             recovers_at: now,
             intake: (Duration::ZERO, now),
             swamped_at: None,
+            cold: None,
             unconfirmed_since: None,
             reported: None,
         }
@@ -72,6 +80,22 @@ impl Gauge {
         }
     }
 
+    /// Notes how many of an offer were dealt with, and how many of those missed keys.
+    pub fn settled(&mut self, dealt_with: usize, missed: usize, now: Instant) {
+        if missed >= (dealt_with / COLD_OFFER.0).max(COLD_OFFER.1) {
+            self.cold = Some(self.cold_since(now).unwrap_or(now)..now);
+        }
+    }
+
+    fn cold_since(&self, now: Instant) -> Option<Instant> {
+        self.cold.as_ref().filter(|cold| now < cold.end + self.tuning.linger).map(|cold| cold.start)
+    }
+
+    /// A builder that goes on missing keys is as fast as it will get.
+    fn is_warming(&self, now: Instant) -> bool {
+        self.cold_since(now).is_some_and(|since| now < since + self.tuning.recovery)
+    }
+
     /// A report, if one is due.
     pub fn read(&mut self, pool: &Pool, is_paced: bool, is_halted: bool, now: Instant) -> Option<Pressure> {
         let since = |(at, _)| now.saturating_duration_since(at);
@@ -99,6 +123,29 @@ impl Gauge {
             is_halted,
             parked: parked.try_into().unwrap_or(u32::MAX),
             commit_wait: now.saturating_duration_since(self.unconfirmed_since.unwrap_or(now)),
+            is_warming: self.is_warming(now),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_builder_is_warming_only_while_many_misses_are_new() {
+        let (start, pool) = (Instant::now(), Pool::default());
+        let (mut gauge, mut tenths) = (Gauge::new(Tuning::default(), start), 0);
+        // For how many of so many tenths of a second it says so.
+        let mut warming = |count, missed| {
+            let mut is_warming = |_: &_| {
+                tenths += 1;
+                let now = start + Duration::from_millis(100) * tenths;
+                gauge.settled(1_000, missed, now);
+                gauge.read(&pool, false, false, now).unwrap().is_warming
+            };
+            (0..count).filter(&mut is_warming).count()
+        };
+        assert_eq!([(10, 50), (3, 700), (10, 0), (100, 700)].map(|it| warming(it.0, it.1)), [0, 3, 4, 30]);
     }
 }

@@ -24,10 +24,6 @@ use std::{
 
 /// How long one of a redo's frames may execute.
 const FRAME_TIME: Duration = Duration::from_millis(50);
-/// A redo that has work to do gets this long between two frames of new transactions, which take a third of that.
-const TURN: Duration = Duration::from_millis(30);
-/// The same while sends queue. Many that try to pass must then run again after the redo.
-const LONG_TURN: Duration = Duration::from_millis(200);
 /// A redo that has not moved for this long is stalled, as by a shard that is down. Nothing new waits for it then.
 const STALL: Duration = Duration::from_secs(3);
 
@@ -38,6 +34,7 @@ pub struct Redoing {
     after_invalid_record: bool,
     /// When its first attempt since the last frame of new transactions began.
     turn_began: Option<Instant>,
+    has_let_pass: bool,
     /// When to try again, after an attempt that got nowhere.
     retry_at: Option<Instant>,
     moved_at: Instant,
@@ -52,6 +49,7 @@ impl Redoing {
             slots: Slots::of(&start.redo),
             after_invalid_record: start.redo.after_invalid_record,
             turn_began: None,
+            has_let_pass: false,
             retry_at: None,
             moved_at: now,
             overfilled: None,
@@ -67,13 +65,18 @@ impl Redoing {
     }
 
     /// Whether it goes before new transactions that are also due.
-    pub fn has_turn(&self, is_patient: bool, now: Instant) -> bool {
-        self.turn_began.is_none_or(|began| now < began + if is_patient { LONG_TURN } else { TURN })
+    pub fn has_turn(&self, turn: Duration, now: Instant) -> bool {
+        self.turn_began.is_none_or(|began| now < began + turn)
     }
 
     /// Notes a frame of new transactions.
     pub fn end_turn(&mut self) {
-        self.turn_began = None;
+        (self.turn_began, self.has_let_pass) = (None, true);
+    }
+
+    /// Whether new transactions have had a turn.
+    pub fn has_let_pass(&self) -> bool {
+        self.has_let_pass
     }
 
     /// Whether its next transaction belongs in this slot. If so the slot stays open, and otherwise it ends at once.

@@ -160,6 +160,9 @@ pub struct Pressure {
     pub parked: u32,
     /// For how long the oldest frame that the log has not confirmed has waited.
     pub commit_wait: Duration,
+    /// The builder is meeting contracts that it does not know yet, so its backlog will drain sooner than it seems to.
+    #[serde(default)]
+    pub is_warming: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

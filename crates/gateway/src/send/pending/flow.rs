@@ -90,10 +90,10 @@ impl Pending {
             (Overload::Forwarding, &unforwarded),
             (at_builder, &pressure.backlog),
         ];
-        let Pressure { is_recovering, parked, commit_wait, .. } = *pressure;
+        let Pressure { is_recovering, is_warming, parked, commit_wait, .. } = *pressure;
         windows.follow(
             &stages,
-            Path { is_recovering, is_silent, parked: parked as usize, commit_wait, reason },
+            Path { is_recovering, is_warming, is_silent, parked: parked as usize, commit_wait, reason },
             now,
         );
     }
