@@ -59,6 +59,11 @@ impl Drain {
         (self.busy_for, self.backlogged) = Default::default();
     }
 
+    /// It has more room from now on, so its service in this backlog says nothing of the rest.
+    pub fn make_room(&mut self) {
+        self.backlogged = Service::default();
+    }
+
     pub fn busy_for(&self) -> Duration {
         self.busy_for.unwrap_or_default()
     }

@@ -160,7 +160,7 @@ impl Flight {
     }
 
     /// Of the oldest sends that are too many to be stragglers.
-    fn age(&self, now: Instant) -> Duration {
+    pub fn age(&self, now: Instant) -> Duration {
         let mut older = 0;
         let oldest = self.cohorts.iter().find(|cohort| {
             older += cohort.waiting;

@@ -206,7 +206,9 @@ impl<Q: Default> Lines<Q> {
                 line.place = self.last_place;
             }
         }
+        let has_drained = self.common.drain.is_behind(tuning) && self.common.left() == 0;
         once(&mut self.common).chain(self.others.values_mut()).for_each(|line| line.end_turn(tuning, now));
+        self.others.values_mut().filter(|_| has_drained).for_each(|line| line.drain.make_room());
     }
 
     /// Closes the lines that are no longer needed. Call it often, between turns.

@@ -176,13 +176,13 @@ impl Windows {
             return;
         }
         let elapsed = elapsed.min(self.tuning.response);
-        let is_overloaded = |(stage, backlog): (Overload, &Backlog), line| {
+        let is_overloaded = |(stage, backlog): (Overload, &Backlog), line, age| {
             let is_warming = path.is_warming && stage == Overload::Execution;
             let overload = self.tuning.patience(path.is_recovering || is_warming).overload;
-            // A line gets its room only once a cold builder has emptied the common one, which it soon will.
-            let is_queued =
-                is_warming && (Duration::from_nanos(1)..=overload).contains(&backlog.wait(LineId::Common));
-            backlog.wait(line) > overload && !is_queued
+            // A line has little room until the common one has drained, and then much more than its forecast knows of.
+            let common = backlog.wait(LineId::Common);
+            let is_next = !common.is_zero() && common.max(age) <= overload;
+            backlog.wait(line) > overload && !is_next
         };
 
         // Leaving an overloaded line is no way to escape its window.
@@ -199,7 +199,8 @@ impl Windows {
         }
         self.overflow.sort_unstable();
         self.windows.retain(|line, window| {
-            let waits = stages.iter().map(|it| (is_overloaded(*it, *line), it.1.wait(*line), it.0));
+            let age = window.flight.age(now);
+            let waits = stages.iter().map(|it| (is_overloaded(*it, *line, age), it.1.wait(*line), it.0));
             if let Some(worst) = waits.max_by_key(|(is_overloaded, wait, _)| (*is_overloaded, *wait)) {
                 window.follow(worst, elapsed, &self.tuning);
             }

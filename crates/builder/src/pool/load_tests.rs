@@ -421,6 +421,16 @@ fn a_cold_builder_refuses_nothing_that_it_can_serve_once_warm() {
     assert!(cold.iter().chain(&warm).all(|it| it.refused + it.late == 0), "{cold:?} {warm:?}");
 }
 
+/// As when its host takes its cores away. The busy lanes get lines of their own, and no room until the rest is served.
+#[test]
+fn a_slow_spell_of_a_warm_builder_refuses_nothing() {
+    let mut rig = Rig::new();
+    rig.run(SECOND / 2, main_mix(0.4, 10));
+    let slow = rig.run(SECOND / 4, main_mix(0.4, 50));
+    let after = rig.run(SECOND / 2, main_mix(0.4, 10));
+    assert!(slow.iter().chain(&after).all(|it| it.refused + it.late == 0), "{slow:?} {after:?}");
+}
+
 #[test]
 fn a_cold_builder_still_refuses_a_surge_on_arrival() {
     let mut rig = Rig { path: Path { is_warming: true, ..Path::default() }, ..Rig::new() };

@@ -161,6 +161,25 @@ fn a_takeovers_backlog_is_served_though_it_outlasts_the_deadline() {
 }
 
 #[test]
+fn a_long_queue_that_will_be_served_in_time_interrupts_the_redo_once_a_second() {
+    let ([payer, bystander, payee], places) = (USERS, 140 * 2_048);
+    let mut bench = Bench { commits: true, ..Bench::with(Executor::counting) };
+    bench.take_over();
+    bench.warm(bystander);
+    bench.reorg(places);
+    bench.owe_at(places - 1, &sign(payer, 0, address(payee), 1));
+    let sends = (0..10_000).map(|nonce| sign(bystander, nonce, address(bystander), 1));
+    let transactions = sends.map(|send| Pending::new(send, 0, bench.now)).collect();
+    bench.sequencer.handle(Input::Submitted { epoch: 1, transactions }, bench.now);
+    let invalid = (0..places).map(|start| Source { start, content: Content::Competing(Bytes::new()) });
+    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&Vec::from_iter(invalid), ChainIds::TEST))));
+    (0..10).for_each(|_| bench.submit([]));
+    assert!(bench.cursor < places && (1..=2_048).contains(&bench.executed.len()), "{}", bench.executed.len());
+    (0..10).for_each(|_| bench.submit([]));
+    assert_eq!((bench.cursor, bench.executed.len(), bench.refused.len()), (places, 10_000, 0));
+}
+
+#[test]
 fn a_send_that_comes_late_gets_a_new_clock_only_after_a_fault() {
     for met_fault in [false, true] {
         let (mut bench, send) = (builder(), sign(USERS[0], 0, address(2), 1));
