@@ -42,6 +42,8 @@ pub struct Flight {
     /// Per second.
     rate: f64,
     usual_rate: f64,
+    /// The part of the rate's memory in which sends were being served. It is small just after a standing start.
+    in_service: f64,
     /// What a send takes with no backlog.
     usual_wait: Option<Duration>,
     is_prompt: bool,
@@ -79,7 +81,7 @@ impl Flight {
         let least = if self.is_stalled { 2.0 * FEW } else { MANY };
         let is_full = match self.limit {
             Some(limit) => queued >= limit.places,
-            None => self.is_late && queued >= least.max(FEW + self.usual_rate * self.allowed.as_secs_f64()),
+            None => self.is_late && queued >= least.max(FEW + self.best_rate() * self.allowed.as_secs_f64()),
         };
         if is_full {
             self.limit.get_or_insert(Limit { places: queued, refused_at: now }).refused_at = now;
@@ -132,6 +134,8 @@ impl Flight {
         // A fault says nothing of capacity.
         let is_disturbed = path.is_recovering || path.is_silent;
         let (age, is_stalled) = (self.age(now), self.served_at.is_none_or(|at| now >= at + span));
+        let was_served = f64::from(!is_stalled && !self.is_stalled);
+        self.in_service = was_served + (self.in_service - was_served) * kept(tuning.span);
         (self.is_prompt, self.is_stalled) = (age.max(path.commit_wait) <= tuning.prompt_path, is_stalled);
         if is_disturbed || is_stalled {
             self.is_late = age > 2 * tuning.span;
@@ -157,6 +161,10 @@ impl Flight {
             let many = if is_common { MANY } else { MANY_IN_OWN_LINE };
             limit.places = limit.places.max(FEW + most.min(prompt + many));
         }
+    }
+
+    fn best_rate(&self) -> f64 {
+        self.usual_rate.max(self.rate / self.in_service.max(f64::EPSILON))
     }
 
     /// Of the oldest sends that are too many to be stragglers.

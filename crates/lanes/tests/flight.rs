@@ -112,7 +112,9 @@ impl Network {
 
 #[test]
 fn any_load_below_capacity_is_served_from_a_standing_start() {
-    for (capacity, path_ms) in CAPACITIES.into_iter().flat_map(|it| [2, 30, 90, 150].map(|ms| (it, ms))) {
+    for (capacity, path_ms) in
+        CAPACITIES.into_iter().flat_map(|it| [2, 30, 90, 150, 250, 350].map(|ms| (it, ms)))
+    {
         let tally = Network::new().run(Spell { path_ms, ..spell(2.0, 0.95 * capacity, capacity) });
         assert_eq!(tally.refused, 0, "{capacity}, {path_ms} ms");
     }
