@@ -181,7 +181,7 @@ impl Windows {
             let overload = self.tuning.patience(path.is_recovering || is_warming).overload;
             // A line has little room until the common one has drained, and then much more than its forecast knows of.
             let common = backlog.wait(LineId::Common);
-            let is_next = !common.is_zero() && common.max(age) <= overload;
+            let is_next = stage == Overload::Execution && !common.is_zero() && common.max(age) <= overload;
             backlog.wait(line) > overload && !is_next
         };
 

@@ -1,8 +1,7 @@
 //! Priorities on a machine that several nodes share.
 //!
-//! When that is full, gateways must still read every request, since only they can refuse the excess. Nor may a builder lose
-//! its core, since all its workers wait for the one whose turn it is. The other nodes share the rest equally: one that
-//! starved would hold up the others later. `journal/one-window.md` and `journal/cold-starts-and-redos.md` have the reasons.
+//! When that is full, gateways must still read every request, since only they can refuse the excess. The other nodes
+//! share the rest equally: one that starved would hold up the others later. `journal/one-window.md` has the reasons.
 
 use crate::{Priority, cores};
 use std::sync::OnceLock;

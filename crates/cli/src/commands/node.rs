@@ -60,7 +60,7 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
     // Every connection and shard file takes a descriptor, and the usual soft limit is 1,024.
     rlimit::increase_nofile_limit(u64::MAX)?;
     if !is_alone {
-        flotilla_workers::shared::share_machine(!matches!(spec.role, Role::Gateway | Role::Builder));
+        flotilla_workers::shared::share_machine(spec.role != Role::Gateway);
     }
     rayon::ThreadPoolBuilder::new().num_threads(spec.threads).build_global()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
