@@ -174,7 +174,8 @@ fn a_long_queue_that_will_be_served_in_time_interrupts_the_redo_once_a_second() 
     let invalid = (0..places).map(|start| Source { start, content: Content::Competing(Bytes::new()) });
     bench.handle(Input::Run(RunNews::Redo(Chunk::of(&Vec::from_iter(invalid), ChainIds::TEST))));
     (0..10).for_each(|_| bench.submit([]));
-    assert!(bench.cursor < places && (1..=2_048).contains(&bench.executed.len()), "{}", bench.executed.len());
+    let passed = bench.frames.iter().filter(|frame| frame.header.transactions() > 0).count();
+    assert!(bench.cursor < places && passed == 1, "{passed} frames passed");
     (0..10).for_each(|_| bench.submit([]));
     assert_eq!((bench.cursor, bench.executed.len(), bench.refused.len()), (places, 10_000, 0));
 }
