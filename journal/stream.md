@@ -5,7 +5,7 @@
 With shares, a frame waits for no particular voter but the leader. A bare probe on rented machines put that at 5.6 / 24 ms (p50 / p99) at 40,000 tx/s,
 against 4.1 / 8.6 when the first majority tells the gateways. So voters should acknowledge straight to those who give receipts.
 
-The crate `commit` has that protocol as cores with no I/O, and a model that runs them. **The nodes do not use it yet,** apart from `Evidence` and `Lease`.
+The crate `commit` has that protocol as cores with no I/O, and a model that runs them. [The manual](../docs/design/log.md#streams) says how the nodes use it.
 
 ## The protocol
 
@@ -16,7 +16,7 @@ The crate `commit` has that protocol as cores with no I/O, and a model that runs
 5. An item that a majority has acknowledged is **chosen,** and has receipts. The leader proposes what it has accepted, so the ledger follows a few milliseconds behind.
 6. While a stream is open, the ledger refuses all else that would move its tip or change its voters. To **close** it, the leader stops the members and asks for their tails, has the ledger take the longest, and commits the close.
 
-Closing serves takeovers, reorgs, restarts and changes of voters. The same survey without the stop brings the ledger up to every receipt, which a linearizable read now needs.
+Closing serves takeovers, reorgs, restarts and changes of voters. The same survey without the stop finds a place past every receipt, which a linearizable read now needs.
 
 ## Why it is safe
 
@@ -31,7 +31,7 @@ Closing serves takeovers, reorgs, restarts and changes of voters. The same surve
 | Epoch, holder, branch, the hash before, the parts, the slot's gas | The acceptor, on its own copy of the tip. Only the stream moves that. |
 | `max_unfinal_slots`, and the slot that a seal names as verified | The acceptor waits until its ledger allows it. Finality only rises until a reorg, which must close the stream. |
 | A seal's settings | The same. The ledger forgets old ones, so new settings close the stream too. |
-| A seal's time | Each acceptor, by the network's time. Today the leader does that alone. |
+| A seal's time | Each acceptor, by its count of the network's time. |
 | The redo cursor, and pauses | Nobody, as today. The ledger clamps the first, and builders obey the second. |
 
 A reorg therefore lists every chosen frame, and redoes it. Acknowledgements can still reach a gateway later, so receipts need [their lease](bugs/N713-revoked-receipt-after-its-reorg.md).
@@ -77,18 +77,27 @@ All 18 planted bugs in `model/mod.rs` are found, each within nine moves, or by a
 
 ## Wiring it in
 
-The stream is a fast path in front of today's ledger. With none open, Raft orders items as it does with shares. So the answer to any trouble is to close the stream.
+The stream is a fast path in front of the ledger. With none open, Raft orders items as it does with shares. So the answer to any trouble is to close the stream.
+Commit 266d5b04 was a first draft, which was never applied. These are the choices that differ from it, and the faults that showed why. The tests named are in the log's own simulation.
 
-| Where | What |
-|---|---|
-| Ledger | A `Register`, and commands to open, take and close. It refuses a takeover, a reorg, a whole rejection, new settings, a new history, a change of nodes and a plain append while a stream is open. Its checks of frames and seals take a tip, so that `admit` shares them. |
-| Voters | An `Acceptor`. Its records go in Raft's journal, whose place in `/dev/shm` then covers them. A start is recorded after the rejoin's survey, and before the disk is adopted. |
-| The leader | It keeps a stream open that names the fit processes. It proposes a builder's items once it has accepted them, and closes the stream if that takes long or another command needs it. `GetStatus` surveys beside its read of Raft. |
-| The builder | It offers each item to every voter. With `Writer`, its window no longer waits for the leader. Its follower stays on the ledger, since refusals name an index there. |
-| Gateways | A `Learner` in the follower gives a chosen frame with the index unchanged. The ledger's notice then becomes a heartbeat. A send's own copy needs no confirmation but the lease. |
-| Power cuts | A new history closes the stream first, by the same four of five. After a vouch any majority will do, since the log begins a new branch. A farewell must name the voter's tail. |
-| Restore | It reads the voters' records too. Otherwise it would void the last few milliseconds of receipts without listing them. |
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Reads | Only a gateway's read surveys, beside Raft's round. Members give what they have acknowledged, and the gateway waits for that place in its own follower. | The draft surveyed for every status, and had the leader wait for its ledger. Each read then waited a Raft commit, which is what the stream was to remove. |
+| Seals | The gateway keeps its own tip, and makes the record from the chosen seal. It compares that with the ledger's later. | Sending the record in acknowledgements costs about 36 KB from each voter to each gateway, just in front of the next frame. |
+| The builder's window | It counts steps that are neither chosen nor in the ledger. Refusals still wait for the ledger, whose index they name. | |
+| A voter dies | It stays in the stream. | Leaving it out at once made it count as proven. But frames then waited for a close and an open: 34 ms where the limit was 26 (`a_minority_that_is_dead_or_slow_delays_no_frame`). |
+| A member dies between the voters' check and the close | Each voter surveys and copies the tail during the check. | Asking for a vouch, which three voters had not needed before (`a_cold_start_outlasts_the_old_leader…`). |
+| The leader reaches too few members | It hands over to a voter that reaches enough. | Passing questions, items and bodies through another voter. |
+| A record without its body | It is dropped. Each record names a frame that was acknowledged, so a lost file of bodies makes the disk suspect. A torn tail makes the survey wait for all answers. | The draft took every missing body for a crash, and one damaged disk could have lost a receipt (N1020). Syncing the record after the body would put two syncs in series again. |
+| A close on a vouch | The same entry begins the branch. Streams' ids then pass the branch, so none that was given up comes back. | With two entries, a new leader could serve between them (N1021). A counter could repeat an id (N1022). |
+| Witnesses | Running builders and gateways say how far they saw a stream choose. That holds back a survey that is not proven. | Their cursors alone, which an early frame does not move. |
+| Full disks | A full voter does not echo, so nobody accepts. | A leader with room ran ahead alone, and closing would have used up the others' reserve. |
+| A takeover | The close and the new epoch share one commit, after one round of questions. | |
+| Restore | Each voter's ledger takes its own tail, and the longest in the newest log's stream is owed. | |
 
-Commit 266d5b04, which is in the history and not applied, does most of that. Only its form on a draft of the shares has run, in the simulator and at a light load. It lacks `Writer`, the farewell's tail and the restore. Nor can an operator yet vouch for a stream whose members die between the voters' check and its closing. In a cluster of five voters, gateways had 30 of 34 frames ahead of the ledger. Its speed has not been measured.
+What is weaker than before:
 
-Reads pay for this. Each waits for the frames in flight to reach the ledger, and costs the leader a second round of calls.
+- Damage to just the last write of one voter's bodies looks like a crash. If the other voters that have that frame are dead too, and the ledger lacks it, its receipts are lost with no warning. Before, the nodes stopped and named the frame.
+- Each frame costs a voter one more sync of Raft's journal, and one acknowledgement for the builder and for each gateway. A body that goes whole costs 20 echoes too.
+- A gateway's read costs the leader a second round of calls.
+- Frames wait for two or three commits when a voter starts or is told to stop.

@@ -24,6 +24,7 @@ CHANGES: dict[str, tuple[str, str]] = {
     "crates/protocol/src/rules.rs": (r"NEWEST: Self = Self::\w+", r"\g<0>.next()"),
     "crates/log/src/ledger/command.rs": (r"(?s)(pub enum Command \{.*?)\n\}", r"\1 Added }"),
     "crates/log/src/ledger/mod.rs": (r"Command::Archived", r"Command::Added => Ok(Applied::Done), \g<0>"),
+    "crates/log/src/ledger/stream.rs": (r"Command::Verdicts", r"Command::Added | \g<0>"),
     "crates/log-server/src/server/routes/leader.rs": (r"Command::Archived", r"Command::Added => true, \g<0>"),
     "crates/log/src/members.rs": (
         r"node.net.version.raise\(network\);",

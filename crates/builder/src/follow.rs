@@ -206,7 +206,7 @@ async fn keep_time(
 
 pub async fn take_over(log: LogClient, current: Epoch, mut standing: watch::Receiver<Standing>) {
     let attempt = async {
-        let committed = log.committed().await?;
+        let committed = log.status().await?.index;
         if timeout(CATCH_UP, standing.wait_for(|standing| standing.index >= committed)).await.is_err() {
             tracing::debug!("the builder is silent, but this standby has not caught up");
             return Ok(());

@@ -2,6 +2,9 @@
 //!
 //! A refusal is an outcome like a receipt: it rests on the frames before it, so it waits for them too. One for load
 //! rests only on a frame that may hold a copy of its transaction. `flotilla_protocol::rpc::builder` gives the rule.
+//!
+//! A step is *on its way* until a stream has chosen it or the ledger has confirmed it, and only those hold up new frames.
+//! Refusals wait for the ledger, since they name a place in its events.
 
 use crate::{pending::Pending, stage::Stage};
 use alloy_primitives::{B256, TxHash};
@@ -29,9 +32,12 @@ struct Step {
 #[derive(Default)]
 pub struct Outbox {
     steps: VecDeque<Step>,
-    /// How many steps the log has confirmed.
+    /// How many of those are chosen.
+    chosen: usize,
+    /// How many steps the ledger has confirmed.
     confirmed: u64,
-    confirmed_at: Option<Instant>,
+    /// When a step last ceased to be on its way.
+    arrived_at: Option<Instant>,
     /// One for each transaction, with the number of steps that must be confirmed first.
     refusals: HashMap<TxHash, (u64, Pending, Refusal)>,
     /// Their order. A place whose refusal has been withdrawn is skipped.
@@ -42,13 +48,14 @@ pub struct Outbox {
 }
 
 impl Outbox {
+    /// How many are on their way.
     pub fn steps(&self) -> usize {
-        self.steps.len()
+        self.steps.len() - self.chosen
     }
 
     /// How many new transactions those steps hold.
     pub fn transactions(&self) -> usize {
-        self.steps.iter().map(|step| step.included.len()).sum()
+        self.steps.range(self.chosen..).map(|step| step.included.len()).sum()
     }
 
     /// How many refusals wait for the log. Those that a redo holds are bounded by what gateways keep pending.
@@ -56,14 +63,19 @@ impl Outbox {
         self.queue.len()
     }
 
-    /// When the oldest unconfirmed step was issued.
+    /// When the oldest step that is on its way was issued.
     pub fn waiting_since(&self) -> Option<Instant> {
+        self.steps.get(self.chosen).map(|step| step.issued)
+    }
+
+    /// The same for the oldest that the ledger lacks.
+    pub fn unconfirmed_since(&self) -> Option<Instant> {
         self.steps.front().map(|step| step.issued)
     }
 
-    /// For how long the log has had something to confirm, and has confirmed nothing.
+    /// For how long some step has been on its way, and none has arrived.
     pub fn silence(&self, now: Instant) -> Duration {
-        let since = self.waiting_since().and(self.waiting_since().max(self.confirmed_at));
+        let since = self.waiting_since().and(self.waiting_since().max(self.arrived_at));
         since.map_or(Duration::ZERO, |since| now.saturating_duration_since(since))
     }
 
@@ -91,11 +103,24 @@ impl Outbox {
 
     /// If what the log committed is the oldest unconfirmed step, returns that step's transactions.
     pub fn confirm(&mut self, id: B256, now: Instant) -> Option<Vec<Pending>> {
-        let step = self.steps.pop_front_if(|step| step.id.get() == Some(&id))?;
-        self.confirmed += 1;
-        self.confirmed_at = Some(now);
-        Stage::Commit.record(now - step.issued);
-        Some(step.included)
+        self.steps.front().filter(|step| step.id.get() == Some(&id))?;
+        self.arrive(1, now);
+        (self.chosen, self.confirmed) = (self.chosen - 1, self.confirmed + 1);
+        self.steps.pop_front().map(|step| step.included)
+    }
+
+    /// Notes that this step and all before it are chosen.
+    pub fn choose(&mut self, id: B256, now: Instant) {
+        if let Some(last) = self.steps.iter().position(|step| step.id.get() == Some(&id)) {
+            self.arrive(last + 1, now);
+        }
+    }
+
+    fn arrive(&mut self, count: usize, now: Instant) {
+        while self.chosen < count {
+            Stage::Commit.record(now - self.steps[self.chosen].issued);
+            (self.chosen, self.arrived_at) = (self.chosen + 1, Some(now));
+        }
     }
 
     /// The refusals that rest only on confirmed steps. Those that `must_hold` picks stay for the next review.
@@ -123,7 +148,7 @@ impl Outbox {
             self.next_review = Some(now + REVIEW_INTERVAL);
             self.held.drain(..).rev().for_each(|place| self.queue.push_front(place));
             if !self.queue.is_empty()
-                && self.waiting_since().is_some_and(|since| now >= since + REVIEW_INTERVAL)
+                && self.unconfirmed_since().is_some_and(|since| now >= since + REVIEW_INTERVAL)
             {
                 self.pass_unconfirmed_steps();
             }
@@ -147,6 +172,7 @@ impl Outbox {
 
     /// Gives up on the unconfirmed steps, and returns their transactions.
     pub fn abandon(&mut self) -> Vec<Pending> {
+        self.chosen = 0;
         self.steps.drain(..).flat_map(|step| step.included).collect()
     }
 
@@ -162,6 +188,22 @@ mod tests {
     use super::*;
     use crate::testing::{address, pending};
     use flotilla_protocol::Overload;
+
+    #[test]
+    fn a_chosen_frame_holds_up_no_other_but_its_refusals_wait_for_the_ledger() {
+        let (mut outbox, now) = (Outbox::default(), Instant::now());
+        let ids = [1, 2].map(|byte| *outbox.issue(Vec::new(), now).get_or_init(|| B256::repeat_byte(byte)));
+        outbox.refuse(pending(0, 0, 1, now), Refusal::NonceTaken);
+        outbox.choose(ids[1], now);
+        assert_eq!(
+            (outbox.steps(), outbox.waiting_since(), outbox.unconfirmed_since()),
+            (0, None, Some(now))
+        );
+        for (id, refusals) in ids.into_iter().zip([0, 1]) {
+            outbox.confirm(id, now).unwrap();
+            assert_eq!((outbox.steps(), outbox.release(|_| false).len()), (0, refusals));
+        }
+    }
 
     #[test]
     fn only_a_refusal_for_load_passes_a_slow_frame_and_only_if_that_holds_no_copy() {

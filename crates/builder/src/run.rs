@@ -68,6 +68,15 @@ enum Step {
     Seal { next_timestamp: u64, verified: Slot, settings: Option<Settings>, rules: Option<Rules> },
 }
 
+async fn report_choices(appender: &Appender, reporter: &mpsc::Sender<RunNews>) -> std::convert::Infallible {
+    let mut chosen = appender.chosen();
+    while chosen.changed().await.is_ok() {
+        let frame = *chosen.borrow_and_update();
+        _ = reporter.send(RunNews::Chosen(frame)).await;
+    }
+    pending().await
+}
+
 impl Runner {
     pub fn read_owed_keys(&self, redo: RedoStart) -> KeyReading {
         let ((done, keys), reading, mut task) =
@@ -111,6 +120,7 @@ impl Runner {
             let error = tokio::select! {
                 Err(error) = runner.publish(linker, &appender, queued, &reporter) => error,
                 error = appender.failed() => error,
+                never = report_choices(&appender, &reporter) => match never {},
                 never = runner.beat(&appender, &reporter, has_room) => match never {},
             };
             // After a reorg or a fence the follower is about to say what comes next.

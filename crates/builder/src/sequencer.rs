@@ -78,6 +78,8 @@ pub enum RunNews {
     Done(Box<Done>),
     SlotOpened(SlotEnv),
     LogHasRoom(bool),
+    /// A stream has chosen this frame, ahead of the ledger.
+    Chosen(B256),
     Redo(Chunk),
     OwedKeys(OwedKeys),
     Tried(Finding),
@@ -303,6 +305,7 @@ impl Sequencer {
                     term.done((head, &mut self.executor), done, now, &mut self.effects)
                 }
                 (Some(term), RunNews::SlotOpened(env)) => term.slot_opened(env),
+                (Some(term), RunNews::Chosen(frame)) => term.chosen(frame, now),
                 (Some(term), RunNews::LogHasRoom(has_room)) => term.log_has_room = has_room,
                 (Some(term), RunNews::Redo(chunk)) => term.redo_loaded(head, chunk, now),
                 (Some(term), RunNews::OwedKeys(owed)) => term.owed_keys_loaded(head, owed),

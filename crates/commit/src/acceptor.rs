@@ -102,7 +102,14 @@ impl<I: Item, T: Clone> Acceptor<I, T> {
         if question.stops && !is_ignored {
             self.stopped = self.stopped.max(question.stream);
         }
-        self.store.tail(question)
+        self.tail(question)
+    }
+
+    /// A read needs only what may be chosen already, so it waits for no sync.
+    pub(crate) fn tail(&self, question: Question) -> Tail {
+        let tail = self.store.tail(question);
+        let part = self.part.as_ref().filter(|part| !question.stops && part.stream.id == question.stream);
+        part.map_or(tail, |part| Tail { end: tail.end.min(part.synced), ..tail })
     }
 
     pub fn step(
@@ -140,7 +147,7 @@ impl<I: Item, T: Clone> Acceptor<I, T> {
         if let (Some(stream), None) = (open, &self.part) {
             let mut next = place;
             if planted!(TruncationByOffset) {
-                next.index = next.index.max(self.store.end().index);
+                next.index = next.index.max(self.store.reach().1.index);
             }
             self.part = Some(Part { stream: stream.clone(), tip: ledger.tip(), next, synced: next });
         }

@@ -85,7 +85,7 @@ impl<I: Item> Learner<I> {
 
     /// The next item, if it is known to be chosen.
     pub fn take(&mut self) -> Option<I> {
-        (self.next < self.acks.chosen).then_some(())?;
+        (self.next < self.acks.chosen && self.next.shares_run_with(self.acks.chosen)).then_some(())?;
         let item = self.items.remove(&self.next)?;
         self.ahead.push_back((self.next, item.digest()));
         self.next = item.end();
@@ -93,7 +93,7 @@ impl<I: Item> Learner<I> {
     }
 
     /// The ledger has taken this item. Says whether it is yet to be given.
-    pub fn meet(&mut self, item: &I) -> Result<bool, Lost> {
+    pub fn meet(&mut self, item: &impl Item) -> Result<bool, Lost> {
         match self.ahead.pop_front() {
             Some(given) if given == (item.place(), item.digest()) => Ok(false),
             Some((place, _)) => Err(Lost(place)),

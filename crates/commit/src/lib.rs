@@ -8,7 +8,7 @@
 //! a stream closes only after a [`Survey`] has stopped it and the ledger has all that may be chosen. So every chosen item
 //! reaches the ledger before any takeover, reorg or change of voters. A [`Lease`] keeps its receipt from outliving a reorg.
 //!
-//! Only [`Evidence`] and [`Lease`] are in use yet. `journal/stream.md` has the argument, and the plan for the rest.
+//! `journal/stream.md` has the argument.
 
 mod acceptor;
 mod evidence;
@@ -26,7 +26,7 @@ pub use evidence::Evidence;
 pub use learner::{Ack, Learner, Lost};
 pub use lease::Lease;
 pub use store::{Record, Store};
-pub use stream::{Digest, Hold, Item, Ledger, Place, Process, Register, Stream, StreamId, Voter};
+pub use stream::{Digest, Hold, Item, Ledger, Place, Process, Register, Span, Stream, StreamId, Voter};
 pub use survey::{Finding, Question, Survey, Tail};
 pub use writer::{Writer, WriterEffect, WriterInput};
 

@@ -53,7 +53,8 @@ impl<I: Item> Store<I> {
         while self.items.pop_front_if(|item| item.place() < place).is_some() {}
     }
 
-    /// Drops the first item that a start finds without its body, and all after it. None of them was acknowledged.
+    /// Drops the first item that a start finds without its body, and all after it. None of them was acknowledged, unless
+    /// the disk has lost something.
     pub fn keep_whole(&mut self, has_body: impl Fn(&I) -> bool) {
         if let Some(torn) = self.items.iter().position(|item| !has_body(item)) {
             self.end = self.items[torn].place();
@@ -79,7 +80,8 @@ impl<I: Item> Store<I> {
         }
     }
 
-    pub(crate) fn end(&self) -> Place {
-        self.end
+    /// The newest stream in which it accepted anything, and how far. That only rises.
+    pub fn reach(&self) -> (StreamId, Place) {
+        (self.stream, self.end)
     }
 }

@@ -4,7 +4,7 @@ use crate::planted;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// Counts from 1.
+/// Rises from 1.
 pub type StreamId = u64;
 pub type Voter = u64;
 /// One start of a voter. It is drawn at random, so no other voter has it either.
@@ -21,12 +21,41 @@ pub struct Place {
     pub index: u32,
 }
 
+impl Place {
+    /// Whether both are of one builder's run on one branch, as all of a stream's items are.
+    pub fn shares_run_with(self, other: Self) -> bool {
+        (self.epoch, self.branch) == (other.epoch, other.branch)
+    }
+}
+
 /// A frame or a seal.
 pub trait Item: Clone {
     fn place(&self) -> Place;
     /// The next item's place.
     fn end(&self) -> Place;
     fn digest(&self) -> Digest;
+}
+
+/// An item with nothing in it.
+#[derive(Clone, Copy, Debug)]
+pub struct Span {
+    pub place: Place,
+    pub end: Place,
+    pub digest: Digest,
+}
+
+impl Item for Span {
+    fn place(&self) -> Place {
+        self.place
+    }
+
+    fn end(&self) -> Place {
+        self.end
+    }
+
+    fn digest(&self) -> Digest {
+        self.digest
+    }
 }
 
 /// The log's state machine, as far as one voter has applied it.
@@ -80,6 +109,10 @@ impl Register {
         self.open.as_ref()
     }
 
+    pub fn is_unused(&self) -> bool {
+        self.newest == 0
+    }
+
     pub fn next_id(&self) -> StreamId {
         self.newest + 1
     }
@@ -91,7 +124,7 @@ impl Register {
 
     /// Says whether it is open now. Its members must be the voters.
     pub fn open(&mut self, stream: &Stream) -> bool {
-        if self.open.is_none() && stream.id == self.next_id() {
+        if self.open.is_none() && stream.id >= self.next_id() {
             (self.newest, self.open) = (stream.id, Some(stream.clone()));
         }
         self.open.as_ref() == Some(stream)

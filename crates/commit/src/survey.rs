@@ -4,7 +4,7 @@
 //! entries, which copy its bodies to a majority. If its holder dies meanwhile, or the leader changes, begin again.
 //!
 //! A survey that stops the stream then [closes](crate::Register::close) it, for a takeover, a reorg, a restart or a change
-//! of voters. One that does not has brought the ledger up to every receipt, as a linearizable read needs.
+//! of voters. One that does not has found a place past every receipt, as a linearizable read needs.
 
 use crate::{Evidence, Place, Process, Stream, StreamId, Voter, majority, planted};
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,10 @@ impl Survey {
         self.tails.insert(voter, tail);
     }
 
+    pub fn silent(&self) -> impl Iterator<Item = Voter> {
+        self.stream.members.keys().copied().filter(|voter| !self.tails.contains_key(voter))
+    }
+
     /// `None` while the voters that have not answered could have an item that the others lack or have forgotten.
     pub fn finding(&self) -> Option<Finding> {
         let (voters, evidence) = (self.stream.members.len(), self.tails.values().map(|tail| tail.evidence));
@@ -65,6 +69,12 @@ impl Survey {
             || Evidence::is_intact(evidence, voters)
             || planted!(SmallSurvey) && self.tails.len() + 1 >= majority(voters);
         is_enough.then(|| self.longest())
+    }
+
+    /// Whether the finding would hold however many of the other disks were old.
+    pub fn is_proven(&self) -> bool {
+        let proven = self.tails.values().filter(|tail| tail.evidence == Evidence::Proven);
+        proven.count() >= majority(self.stream.members.len())
     }
 
     /// On the operator's word, any majority will do. Receipts may be lost, so the log must then begin a new branch.

@@ -53,11 +53,11 @@ impl<I: Item> Writer<I> {
                 self.in_flight.push_back(item.clone());
                 vec![WriterEffect::Send(item)]
             }
-            WriterInput::Acked(ack) if self.is_own(ack.end) => {
+            WriterInput::Acked(ack) if ack.end.shares_run_with(self.next) => {
                 self.acks.hear(&ack);
                 self.release(self.acks.chosen)
             }
-            WriterInput::Applied(place) if self.is_own(place) => self.release(place),
+            WriterInput::Applied(place) if place.shares_run_with(self.next) => self.release(place),
             WriterInput::Applied(place) if place > self.next => {
                 self.in_flight.clear();
                 vec![WriterEffect::Ended]
@@ -65,11 +65,6 @@ impl<I: Item> Writer<I> {
             WriterInput::Acked(_) | WriterInput::Applied(_) => Vec::new(),
             WriterInput::Stalled => self.in_flight.iter().cloned().map(WriterEffect::Send).collect(),
         }
-    }
-
-    /// A later run's place says nothing of this one's items.
-    fn is_own(&self, place: Place) -> bool {
-        (place.epoch, place.branch) == (self.next.epoch, self.next.branch)
     }
 
     fn release(&mut self, end: Place) -> Vec<WriterEffect<I>> {

@@ -32,6 +32,8 @@ const ROUTES: &[(&str, &str, &str)] = &[
     ("log.put", "builder-0", LOG),
     ("log.share", "builder-0", LOG),
     ("log.relay", "log-0", LOG),
+    ("log.offer", "builder-0", LOG),
+    ("log.committed", "gateway-0", LOG),
     ("log.propose", "builder-0", LOG),
     ("log.propose", "verifier-0", LOG),
     ("log.work", "verifier-0", LOG),

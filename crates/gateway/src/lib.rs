@@ -93,7 +93,7 @@ pub async fn run_on(node: Node, events: Events) -> Result<(), Error> {
 
 fn follow_log(log: &LogClient, select: Select) -> Events {
     // It starts before the wait, so that the gateway holds the slots that become final faster than chain nodes store them.
-    let (log, follower) = (log.clone(), log.follow(select));
+    let (log, follower) = (log.clone(), log.follow_ahead(select));
     let events = async move {
         log.await_restored_slots().await;
         stream::unfold(follower, async |mut follower| Some((follower.next().await, follower)))

@@ -2,7 +2,8 @@
 //!
 //! Raft orders small commands into the [`ledger`], which holds all the rules: epochs, seals, verdicts, reorgs
 //! and finality. Frame bodies never pass through Raft. They reach every voter in coded [`shares`], and a voter writes
-//! a frame's entry only once it has synced the body. Every other role uses a [`LogClient`].
+//! a frame's entry only once it has synced the body. Receipts come ahead of that, from a [stream](flotilla_commit).
+//! Every other role uses a [`LogClient`].
 
 pub mod body;
 pub mod cache;
@@ -28,8 +29,8 @@ pub use client::{
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use members::{Dismissal, attend};
 pub use messages::{
-    AnswerFor, CheckArchives, GetFinalHeader, GetFinalSlot, GetProgress, LogNodes, Progress, Release,
-    Releases, Vouch, Work, Workload, execution_cost,
+    AnswerFor, CheckArchives, GetFinalHeader, GetFinalSlot, GetProgress, LogNodes, Progress, Reached,
+    Release, Releases, Vouch, Work, Workload, execution_cost,
 };
 pub use time::{NetworkTime, date};
 

@@ -21,6 +21,14 @@ pub enum Bug {
     ProposalWithoutBody,
     /// Followers take an uncommitted entry whose body they may not have.
     AppendWithoutBody,
+    /// Voters acknowledge a stream's item before its record is synced.
+    ChosenWithoutRecord,
+    /// They do so before its body is.
+    ChosenWithoutBody,
+    /// The leader closes a stream without taking its members' tails.
+    ClosedWithoutTail,
+    /// Reads go by the ledger alone.
+    ReadBehindStream,
     /// The log takes a deposed builder's frames.
     NoFencing,
     /// Gateways give receipts without asking whether their branch stands.

@@ -5,6 +5,7 @@
 
 use crate::remains::Remains;
 use alloy_primitives::Bytes;
+use flotilla_commit::Ledger as _;
 use flotilla_log::ledger::{FrameRef, Ledger};
 use flotilla_protocol::{Branch, EncodedPart, Frame, RecordHeader, RedoSource, Reorg, SignedEntry, Slot};
 use serde::{Deserialize, Serialize};
@@ -26,12 +27,15 @@ impl LastLedger {
     }
 
     /// What follows `newest` in the latest of these logs that has it. Within a log, Raft's order says which voter
-    /// has all that was committed.
+    /// has all that was committed. If that has a stream open, any voter in it may have more with receipts.
     pub fn owed_after(all: &[Self], newest: &RecordHeader) -> Option<Owed> {
-        let owing = Vec::from_iter(all.iter().filter_map(|it| Some((it, it.ledger.owed_after(newest)?))));
+        let mut owing = Vec::from_iter(all.iter().filter_map(|it| Some((it, it.ledger.owed_after(newest)?))));
         let log = owing.iter().max_by_key(|(it, _)| (it.branch(), it.last))?.0.log;
-        let (_, (reorg, frames)) =
-            owing.into_iter().filter(|(it, _)| it.log == log).max_by_key(|(it, _)| it.last)?;
+        owing.retain(|(it, _)| it.log == log);
+        let open = owing.iter().max_by_key(|(it, _)| it.last)?.0.ledger.stream().cloned();
+        let tail =
+            |it: &Self| (open.is_some() && it.ledger.stream() == open.as_ref()).then(|| it.ledger.place());
+        let (_, (reorg, frames)) = owing.into_iter().max_by_key(|(it, _)| (tail(it), it.last))?;
         Some(Owed { reorg, frames, gap: None })
     }
 }
@@ -143,4 +147,70 @@ pub fn signed_entries(frame: &Frame) -> Vec<SignedEntry> {
 fn abandoned(source: &RedoSource, remains: &Remains) -> Vec<SignedEntry> {
     let RedoSource::Abandoned { frame, skip, count } = source else { return Vec::new() };
     signed_entries(&remains.frames[frame]).into_iter().skip(*skip as usize).take(*count as usize).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_log::{
+        body::Body,
+        ledger::Item,
+        messages::{Offer, PutShare},
+        shares::Share,
+    };
+    use flotilla_log_server::{
+        server::offline::LogDisk,
+        testing::{TestLog, made_up_frame},
+    };
+    use flotilla_net::testing::specs;
+    use flotilla_protocol::{Chain, Params, Tip, cluster::Role};
+    use std::time::Duration;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_frame_that_only_a_stream_has_chosen_is_owed() {
+        let mut log = TestLog::start(Params::default(), specs(Role::Builder, 1)).await;
+        let (cluster, builder) = (log.nodes.cluster.clone(), log.client("builder-0"));
+        let (genesis, epoch) =
+            (RecordHeader::genesis(&cluster.params), builder.take_epoch(0).await.unwrap().epoch);
+        let mut tip = Tip::open(genesis.child(0, 0), cluster.params.chains);
+        let frame = made_up_frame(&mut tip, epoch, 0, [(Chain::new(1).unwrap(), "paid".into())]);
+        let (hash, appender) = (frame.header.hash(), builder.appender(epoch));
+        let net = log.nodes.node("builder-0").net;
+
+        // It is never proposed, and the last voter never hears of it.
+        let offer = async {
+            loop {
+                appender.heartbeat();
+                for voter in ["log-0", "log-1"] {
+                    let item =
+                        Item::SentFrame { header: frame.header.clone().into(), origins: Arc::default() };
+                    let (share, offer) = (Share::whole(hash, &Body::pack(&frame).packed), Offer(epoch, item));
+                    let put =
+                        PutShare { share, offer, relay_to: Vec::new(), is_for_followers: true, cuts: false };
+                    _ = net.peer(cluster.node(voter).unwrap()).call(&put, Duration::from_secs(60)).await;
+                }
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        };
+        let chosen = async { while builder.committed().await.map_or(0, |it| it.place.index) == 0 {} };
+        tokio::select! {
+            () = offer => unreachable!(),
+            () = chosen => {}
+        }
+
+        let mut ledgers = Vec::new();
+        for voter in ["log-0", "log-1", "log-2"] {
+            log.stop_node(voter).await;
+        }
+        for voter in ["log-0", "log-1", "log-2"] {
+            let disk = LogDisk::open(&cluster, &log.nodes.node(voter).data_dir, true).await.unwrap();
+            ledgers.push(LastLedger {
+                ledger: disk.ledger().unwrap().clone(),
+                log: 0,
+                last: disk.last_entry(),
+            });
+        }
+        let owed = LastLedger::owed_after(&ledgers, &genesis).unwrap();
+        assert_eq!(Vec::from_iter(owed.frames.iter().map(|frame| frame.hash)), [hash]);
+    }
 }

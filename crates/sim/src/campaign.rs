@@ -20,8 +20,17 @@ use std::{
 /// Set in the process that simulates a seed.
 const CHILD_VARIABLE: &str = "FLOTILLA_SIM_CHILD";
 /// The paths of nodes that some hundred seeds must reach.
-const PATHS: [&str; 5] =
-    ["whole shares", "coded shares", "a leader lacked a body", "a follower lacked a body", "frames ahead"];
+const PATHS: [&str; 9] = [
+    "whole shares",
+    "coded shares",
+    "a leader lacked a body",
+    "a follower lacked a body",
+    "a frame ahead of the ledger",
+    "a seal ahead of the ledger",
+    "a stream's tail was copied",
+    "a stream stuck",
+    "frames ahead",
+];
 /// On a file system in memory, the order of a directory and the hits of the page cache repeat.
 const SCRATCH: &str = "/dev/shm";
 

@@ -39,6 +39,8 @@ pub enum Moment {
     Built,
     /// One disk has its body.
     LoneBody,
+    /// One disk has its record in a stream.
+    LoneRecord,
     /// The leader has rebuilt it, and has yet to propose it.
     Proposing,
     /// One disk has its entry.
@@ -165,6 +167,7 @@ impl Oracle {
         self.breach.take().map_or(Ok(()), Err)?;
         match step {
             Step::Leased(epoch) => {
+                self.check_takeover(epoch)?;
                 self.epochs.entry(epoch).or_insert(self.synced.len());
                 self.sight(Moment::Takeover, self.frames.len().checked_sub(1));
             }
@@ -253,7 +256,7 @@ impl Oracle {
     fn check_copies(&self, frame: &Frame) -> Result<(), Breach> {
         let copies = frame.copies(&self.synced);
         if let Some((epoch, syncs)) = self.epochs.range(frame.epoch + 1..).next()
-            && !copies.entry.is_empty()
+            && copies.is_ordered()
             && frame.copies(&self.synced[..*syncs]).entry.is_empty()
         {
             return Err((
@@ -263,21 +266,33 @@ impl Oracle {
         }
         let voters = names(&self.voters[frame.voters]);
         let breach = || ("not-durable", format!("a majority of {voters} could forget it. {copies}"));
-        self.is_durable(frame, &copies).then_some(()).ok_or_else(breach)
+        // While voters change, it need only suit one of the sets.
+        self.voters[frame.voters..].iter().any(|voters| copies.suit(voters)).then_some(()).ok_or_else(breach)
     }
 
-    /// While voters change, it need only suit one of the sets.
-    fn is_durable(&self, frame: &Frame, copies: &Copies) -> bool {
-        self.voters[frame.voters..].iter().any(|voters| copies.suit(voters))
+    fn is_committed(&self, frame: &Frame, copies: &Copies) -> bool {
+        self.voters[frame.voters..].iter().any(|voters| copies.is_on_most(&copies.entry, voters))
     }
 
-    /// A disk may have an entry without its body only if the frame is durable without that disk.
+    /// An epoch may begin only once Raft has committed every frame that has a receipt.
+    fn check_takeover(&self, epoch: Epoch) -> Result<(), Breach> {
+        let Some(last) = self.frames.iter().rfind(|it| it.has_receipt && it.epoch < epoch) else {
+            return Ok(());
+        };
+        let copies = last.copies(&self.synced);
+        let breach = || {
+            ("left-in-stream", format!("epoch {epoch} began without a frame that has a receipt. {copies}"))
+        };
+        self.is_committed(last, &copies).then_some(()).ok_or_else(breach)
+    }
+
+    /// A disk may have an entry without its body only if the entry is committed without that disk.
     fn check_entries(&mut self, host: Host) {
         let newest = self.synced.last().expect("it has just synced");
         let recent = self.frames.iter().rev().take(RECENT_FRAMES);
-        for frame in recent.filter(|frame| !frame.has_receipt && frame.is_ordered_by(newest)) {
+        for frame in recent.filter(|frame| frame.is_ordered_by(newest)) {
             let copies = frame.copies(&self.synced);
-            if !copies.body.contains(&host) && !self.is_durable(frame, &copies) {
+            if !copies.body.contains(&host) && !self.is_committed(frame, &copies) {
                 let example = format!("{} synced an entry that may not be committed. {copies}", host.name());
                 self.breach = Some(("entry-before-body", example));
             }
@@ -290,15 +305,10 @@ impl Oracle {
         }
         for number in self.frames.len().saturating_sub(RECENT_FRAMES)..self.frames.len() {
             let frame = &self.frames[number];
-            if frame.has_receipt {
-                continue;
-            }
-            let Copies { body, entry } = frame.copies(&self.synced);
-            let moments =
-                [(Moment::LoneBody, body == [host].into()), (Moment::LoneEntry, entry == [host].into())];
-            moments
+            let Copies { body, entry, record } = frame.copies(&self.synced);
+            [(Moment::LoneBody, body), (Moment::LoneRecord, record), (Moment::LoneEntry, entry)]
                 .into_iter()
-                .filter(|(_, is_now)| *is_now)
+                .filter(|(_, disks)| *disks == [host].into())
                 .for_each(|(it, _)| self.sight(it, Some(number)));
         }
     }

@@ -3,13 +3,17 @@
 use anyhow::{Context, Result};
 use flotilla_probe::Bug::{self, *};
 
-const ALL: [Bug; 10] = [
+const ALL: [Bug; 14] = [
     MissingSync,
     MissingNameSync,
     EarlyEntryAck,
     EntryBeforeBody,
     ProposalWithoutBody,
     AppendWithoutBody,
+    ChosenWithoutRecord,
+    ChosenWithoutBody,
+    ClosedWithoutTail,
+    ReadBehindStream,
     NoFencing,
     StaleConfirmation,
     HastyReorg,

@@ -35,6 +35,17 @@ fn an_entry_with_no_body_is_caught() {
 }
 
 #[test]
+fn a_streams_early_acknowledgement_is_caught() {
+    assert_caught("ChosenWithoutRecord", "not-durable");
+    assert_caught("ChosenWithoutBody", "not-durable");
+}
+
+#[test]
+fn a_stream_that_closes_without_its_tail_is_caught() {
+    assert_caught("ClosedWithoutTail", "left-in-stream");
+}
+
+#[test]
 fn a_deposed_builders_frame_is_caught() {
     assert_caught("NoFencing", "unfenced");
 }

@@ -156,7 +156,7 @@ impl Term {
 
     /// When the oldest frame or seal that the log has not confirmed was issued.
     pub fn waiting_since(&self) -> Option<Instant> {
-        self.outbox.waiting_since()
+        self.outbox.unconfirmed_since()
     }
 
     /// When the oldest frame that a worker still has began.
@@ -282,6 +282,10 @@ impl Term {
 
     pub fn slot_opened(&mut self, env: SlotEnv) {
         self.run.env = Some(env);
+    }
+
+    pub fn chosen(&mut self, frame: B256, now: Instant) {
+        self.outbox.choose(frame, now);
     }
 
     /// Whether a committed frame or seal is the next one that this run issued.

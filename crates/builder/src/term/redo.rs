@@ -247,7 +247,7 @@ impl Term {
 
         if places == 0 && !redo.queue.is_finished() {
             // Frames count for more than they take until the log has them.
-            if lacks_room && self.outbox.steps() == 0 {
+            if lacks_room && self.outbox.unconfirmed_since().is_none() {
                 tracing::warn!(slot = env.slot, "the redo has overfilled a slot, and goes on in the next");
                 redo.overfilled = Some(env.slot);
             }

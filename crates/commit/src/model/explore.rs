@@ -233,7 +233,7 @@ fn each_planted_bug_is_found() {
         (Bug::EarlyAck, PLAIN, FEW),
         (Bug::NoFence, PLAIN, LOST),
         (Bug::FenceBeforeOpen, PLAIN, LOST),
-        (Bug::ForgottenFence, RESTART, LOST),
+        (Bug::ForgottenFence, RESTART, MISSED),
         (Bug::TruncationByOffset, TAKEOVER, FEW),
         (Bug::Unchecked, FAULTY, STUCK),
         (Bug::NoEchoes, FAULTY, FEW),

@@ -239,7 +239,7 @@ impl World {
             }
         }
         let survey = self.survey(open?.id, false);
-        let tail = |(voter, question)| (voter, self.nodes[voter as usize].acceptor.store().tail(question));
+        let tail = |(voter, question)| (voter, self.nodes[voter as usize].acceptor.tail(question));
         let tails = Vec::from_iter(survey.questions().map(tail));
         let finding = |mask: usize| {
             let mut survey = survey.clone();
@@ -250,7 +250,11 @@ impl World {
         if given.is_some() && (0..1 << tails.len()).filter_map(finding).any(|it| Some(it.end) < given) {
             return Some("a read would miss a receipt");
         }
-        let Some(whole) = finding(usize::MAX) else { return Some("no survey can end") };
+        let mut stop = self.survey(open?.id, true);
+        for (voter, tail) in Vec::from_iter(stop.questions().map(tail)) {
+            stop.hear(voter, tail);
+        }
+        let Some(whole) = stop.finding() else { return Some("no survey can end") };
         let reaches = |holder: &Voter| {
             let mut book = Book::clone(&self.book);
             let store = self.nodes[*holder as usize].acceptor.store();

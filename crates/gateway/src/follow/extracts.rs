@@ -7,13 +7,15 @@ use crate::{
     mirror::Mirror,
     send::Sender,
 };
+use flotilla_log::Reached;
 use flotilla_protocol::{Event, Extract, Origins, Redo};
 use futures::{StreamExt, stream};
 use std::sync::Arc;
 
 pub async fn apply_all(mut events: Events, mirror: Arc<Mirror>, sender: Arc<Sender>) -> Result<(), Error> {
-    let mut of_next = None::<Arc<Origins>>;
+    let (mut of_next, mut reached) = (None::<Arc<Origins>>, Reached::default());
     while let Some((index, event)) = events.next().await {
+        reached.pass(index, &event);
         let origins = of_next.take();
         match event {
             Event::Origins(origins) => of_next = Some(origins),
@@ -40,7 +42,7 @@ pub async fn apply_all(mut events: Events, mirror: Arc<Mirror>, sender: Arc<Send
                 sender.observe(&event);
             }
         }
-        mirror.reached(index);
+        mirror.reached(reached);
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ mod state;
 
 use crate::{Error, ledger::Inherited, mirror::Mirror, send::Sender};
 use alloy_primitives::map::B256Set;
-use flotilla_log::{LogClient, LogError};
+use flotilla_log::{LogClient, LogError, Reached};
 use flotilla_protocol::{Event, Frame, FrameHash, LogIndex, Origins, Redo, RedoSource};
 use futures::{FutureExt, StreamExt, future::OptionFuture, stream, stream::BoxStream};
 use parts::Outliners;
@@ -76,14 +76,15 @@ async fn apply_all(
         OptionFuture::from(parts).map(move |parts| (index, event, parts, arrived))
     };
     let mut events = pin!(events.map(read).buffered(EVENTS_AHEAD));
-    let mut origins = Arc::<Origins>::default();
+    let (mut origins, mut reached) = (Arc::<Origins>::default(), Reached::default());
     while let Some((index, event, parts, arrived)) = events.next().await {
+        reached.pass(index, &event);
         if let (Event::Frame(frame), Some(parts)) = (&event, parts) {
             let slot = frame.header.position.slot;
             let parts = mirror.extend(frame, parts?).map_err(|cause| Error::Frame { slot, cause })?;
             sender.executed(&parts, std::mem::take(&mut origins).as_ref());
             frame_seconds.record(arrived.elapsed());
-            state.write(index, parts)?;
+            state.write(reached, parts)?;
         } else if let Event::Origins(of_next) = event {
             origins = of_next;
         } else {
@@ -93,7 +94,7 @@ async fn apply_all(
                 let revoked = revoked_by(redo, *redo_cursor, mirror.log(), outliners).await?;
                 mirror.inherit(revoked, redo.clone(), *redo_cursor);
             }
-            state.observe(index, event).await?;
+            state.observe(reached, event).await?;
         }
     }
     Ok(())

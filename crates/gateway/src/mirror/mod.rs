@@ -25,7 +25,7 @@ use crate::{
     send::Fence,
 };
 use alloy_primitives::TxHash;
-use flotilla_log::{LogClient, ledger::restored_through};
+use flotilla_log::{LogClient, Reached, ledger::restored_through};
 use flotilla_protocol::{
     Chain, Event, ExtendError, Extract, Frame, Lease, LogIndex, Outline, Params, RecordHeader, Redo, Reorg,
     Slot, rpc::shard::Location,
@@ -159,7 +159,7 @@ impl Mirror {
         head.progress.advance(self.source.check_current().is_ok(), Instant::now());
         head.caught_up = true;
         drop(head);
-        self.position.set(Some(0));
+        self.position.set(Some(Reached::default()));
         self.sealed.send_replace(());
         self.executed.send_replace(());
     }
@@ -242,15 +242,15 @@ impl Mirror {
         }
     }
 
-    /// Publishes that the event at `index` is fully applied.
-    pub fn reached(&self, index: LogIndex) {
+    /// Publishes that the events so far are fully applied.
+    pub fn reached(&self, reached: Reached) {
         if self.head.read().may_answer() {
-            self.position.set(Some(index));
+            self.position.set(Some(reached));
         }
     }
 
     pub async fn reach(&self, index: LogIndex) {
-        self.position.reach(index).await;
+        self.position.reach(Reached { index, ..Reached::default() }).await;
     }
 
     /// Waits until the gateway has applied everything that the log had committed when this was called.
@@ -352,7 +352,7 @@ mod tests {
         let (mirror, mut tip) = started();
         let answers_after = |index, event| {
             mirror.observe(&event);
-            mirror.reached(index);
+            mirror.reached(Reached { index, ..Reached::default() });
             [mirror.ledger().is_ok(), mirror.reach(0).now_or_never().is_some()]
         };
         for _ in 0..2 {

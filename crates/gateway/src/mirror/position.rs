@@ -1,8 +1,7 @@
 //! How far through the log the gateway is, and waiting for it to get further.
 
 use crate::{error::RpcError, limits};
-use flotilla_log::LogClient;
-use flotilla_protocol::LogIndex;
+use flotilla_log::{LogClient, Reached};
 use futures::{
     FutureExt,
     future::{BoxFuture, OptionFuture, Shared},
@@ -17,7 +16,7 @@ pub struct Position {
     /// A local history has none, and is never behind.
     log: Option<LogClient>,
     /// The last event applied. `None` until the gateway has caught up.
-    applied: watch::Sender<Option<LogIndex>>,
+    applied: watch::Sender<Option<Reached>>,
     /// The round of [`Self::catch_up`] that has not yet asked the log, and so can still be joined.
     next_round: Mutex<Option<Round>>,
 }
@@ -27,12 +26,12 @@ impl Position {
         Arc::new(Self { log, applied: watch::Sender::new(None), next_round: None.into() })
     }
 
-    pub fn set(&self, applied: Option<LogIndex>) {
+    pub fn set(&self, applied: Option<Reached>) {
         self.applied.send_replace(applied);
     }
 
-    pub async fn reach(&self, index: LogIndex) {
-        _ = self.applied.subscribe().wait_for(|applied| *applied >= Some(index)).await;
+    pub async fn reach(&self, goal: Reached) {
+        _ = self.applied.subscribe().wait_for(|applied| applied.is_some_and(|it| it.covers(&goal))).await;
     }
 
     /// Callers that come together share a round, with its one timer and one wait for the follower.
@@ -45,7 +44,7 @@ impl Position {
             *self.next_round.lock() = None;
             let caught_up = async {
                 let committed = OptionFuture::from(self.log.as_ref().map(LogClient::committed)).await;
-                self.reach(committed.unwrap_or(Ok(0)).map_err(RpcError::unavailable)?).await;
+                self.reach(committed.unwrap_or(Ok(Reached::default())).map_err(RpcError::unavailable)?).await;
                 Ok(())
             };
             timeout(limits::CATCH_UP_TIMEOUT, caught_up).await.unwrap_or_else(|_| Err(behind()))

@@ -1,8 +1,8 @@
 //! Holds receipts back until the log has named its current branch.
 //!
 //! A gateway cannot tell by itself how old a frame is: it may have been paused or cut off while a reorg revoked that.
-//! So a receipt stands only if the log was on its branch after the request came, and lately. The push that brought the
-//! frame usually shows that. Otherwise the log is asked.
+//! So a receipt stands only if the log was on its branch after the request came, and lately. A request's own copy shows
+//! the first, and the leader's pushes usually show the rest. Otherwise the log is asked.
 
 use super::outcome::{Origin, Outcome, Waiters};
 use crate::{limits, receipt::HomeReceipt};
@@ -18,6 +18,8 @@ use tokio::{
 
 /// An older push is a sign of a pause or a slow link.
 const FRESH_PUSH: Duration = Duration::from_millis(100);
+/// A push that only shows "lately" may be this old, so that receipts go on while the leader is slow or being replaced.
+const RECENT_PUSH: Duration = Duration::from_millis(750);
 
 /// One frame's receipts, each with the requests that wait for it.
 type Receipts = Vec<((Waiters, Origin), HomeReceipt)>;
@@ -34,9 +36,12 @@ impl Unconfirmed {
         for ((waiters, origin), receipt) in receipts.extract_if(.., |_| is_planted(Bug::StaleConfirmation)) {
             waiters.tell(Outcome::Executed(receipt.into(), origin));
         }
-        if let Some(Confirmed { branch, as_of }) = confirmed.filter(|it| it.as_of.elapsed() <= FRESH_PUSH) {
-            let stands = |((waiters, _), receipt): &mut ((Waiters, Origin), HomeReceipt)| {
-                waiters.newest < Some(as_of) && receipt.block().branch == branch
+        if let Some(Confirmed { branch, as_of }) = confirmed.filter(|it| it.as_of.elapsed() <= RECENT_PUSH) {
+            let is_fresh = as_of.elapsed() <= FRESH_PUSH;
+            let stands = |((waiters, origin), receipt): &mut ((Waiters, Origin), HomeReceipt)| {
+                // The request's own copy was chosen after it came, so its branch stood then.
+                let is_own = *origin == Origin::Here && !waiters.were_joined;
+                (is_own || is_fresh && waiters.newest < Some(as_of)) && receipt.block().branch == branch
             };
             for ((waiters, origin), receipt) in receipts.extract_if(.., stands) {
                 waiters.tell(Outcome::Executed(receipt.into(), origin));
@@ -88,16 +93,19 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_push_confirms_a_receipt_only_if_it_is_recent_of_its_branch_and_later_than_the_request() {
         let parts = Story::new(0).execute(vec![crossing(0, true)]);
-        let is_confirmed = async |branch, after_ms, age| {
+        let is_confirmed_for = async |origin, branch, after_ms, age| {
             let (mut waiters, receipt) =
                 (Waiters::default(), PlacedPart::home_receipts(&parts, |_| true).remove(0));
             let (mut outcome, as_of) = (waiters.add(), Instant::now() + Duration::from_millis(after_ms));
             tokio::time::sleep_until(as_of + age).await;
-            Unconfirmed::default()
-                .add(vec![((waiters, Origin::Here), receipt)], Some(Confirmed { branch, as_of }));
+            Unconfirmed::default().add(vec![((waiters, origin), receipt)], Some(Confirmed { branch, as_of }));
             matches!(outcome.try_recv(), Ok(Outcome::Executed(..)))
         };
+        let is_confirmed = |branch, after_ms, age| is_confirmed_for(Origin::Elsewhere, branch, after_ms, age);
         let (recent, old) = (FRESH_PUSH / 2, FRESH_PUSH * 2);
+        for (branch, age, stands) in [(0, old, true), (1, recent, false), (0, 2 * RECENT_PUSH, false)] {
+            assert_eq!(is_confirmed_for(Origin::Here, branch, 0, age).await, stands, "for its own copy");
+        }
         assert!(is_confirmed(0, 1, recent).await);
         assert!(
             !is_confirmed(1, 1, recent).await

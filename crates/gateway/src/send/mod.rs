@@ -236,7 +236,7 @@ impl Sender {
         drop(pending);
         let confirmed = self.followed.confirmed();
         confirmed.into_iter().for_each(|confirmed| self.mirror.fence.renew(confirmed));
-        self.unconfirmed.add(ended, confirmed);
+        self.unconfirmed.add(ended, confirmed.filter(|it| it.branch >= self.mirror.fence.level()));
     }
 
     /// Follows any event but a frame. All earlier frames have been through [`Self::executed`].

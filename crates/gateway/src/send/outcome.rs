@@ -67,6 +67,8 @@ pub struct Waiters {
     waiting: SmallVec<[Waiter; 1]>,
     /// When the last of them came.
     pub newest: Option<tokio::time::Instant>,
+    /// Whether any came after the first.
+    pub were_joined: bool,
 }
 
 impl Waiters {
@@ -78,7 +80,7 @@ impl Waiters {
     }
 
     pub fn push(&mut self, waiter: Waiter) {
-        self.newest = Some(tokio::time::Instant::now());
+        self.were_joined = self.newest.replace(tokio::time::Instant::now()).is_some();
         self.waiting.retain(|waiter| !waiter.is_gone());
         if self.waiting.len() < crate::limits::WAITERS_PER_TRANSACTION {
             self.waiting.push(waiter);

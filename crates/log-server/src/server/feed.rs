@@ -18,6 +18,8 @@ pub(super) struct Feed {
     /// Several signals, so that hundreds of followers of records sleep through the frames.
     newest: watch::Sender<LogIndex>,
     newest_of_records: watch::Sender<LogIndex>,
+    /// Sent on at every change.
+    applied: watch::Sender<()>,
     work_version: watch::Sender<u64>,
     placement_version: watch::Sender<u64>,
     revocations_version: watch::Sender<u64>,
@@ -55,6 +57,7 @@ impl Feed {
         Self {
             newest: watch::Sender::new(ledger.index()),
             newest_of_records: watch::Sender::new(ledger.index()),
+            applied: watch::Sender::default(),
             work_version: watch::Sender::new(ledger.work_version()),
             placement_version: watch::Sender::new(ledger.placement_version()),
             revocations_version: watch::Sender::new(ledger.revocations().version()),
@@ -83,6 +86,7 @@ impl Feed {
         raise(&self.work_version, state.ledger.work_version());
         raise(&self.placement_version, state.ledger.placement_version());
         raise(&self.revocations_version, state.ledger.revocations().version());
+        self.applied.send_replace(());
         (outcome, effects.finals)
     }
 
@@ -93,6 +97,11 @@ impl Feed {
         raise(&self.placement_version, ledger.placement_version());
         raise(&self.revocations_version, ledger.revocations().version());
         *self.state.lock() = State::new(ledger);
+        self.applied.send_replace(());
+    }
+
+    pub fn applied(&self) -> watch::Receiver<()> {
+        self.applied.subscribe()
     }
 
     pub async fn wait_for_notices(&self, after: LogIndex, with_frames: bool, hold: Duration) {

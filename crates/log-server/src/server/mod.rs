@@ -28,6 +28,7 @@ mod scrub;
 mod seals;
 mod sequence;
 mod store;
+mod stream;
 mod time;
 mod trimmer;
 mod trust;
@@ -204,9 +205,12 @@ async fn start(node: &Node, host: Host, serve: Serve<'_>) -> Result<(), Error> {
     let cache_bytes = (node.spec.cache_mib as usize) << 20;
     let store =
         Arc::new(Store::open(host.disk.clone(), cache_bytes, &host.tuning, Halt(halt.clone())).await?);
+    let log = LogClient::of(node);
+    log.report_round_trips();
+    let (voter, running) =
+        Voter::open(node, &host, store.clone(), log.clone(), hangs.clone(), Halt(halt)).await?;
     let shelves = Arc::new(Shelves {
         node: node.clone(),
-        store: store.clone(),
         archive: host.archive.clone(),
         unmended: Default::default(),
         unarchived: Default::default(),
@@ -214,16 +218,16 @@ async fn start(node: &Node, host: Host, serve: Serve<'_>) -> Result<(), Error> {
         votes: false.into(),
         arrivals: Default::default(),
         extracts: Default::default(),
+        voter: voter.clone(),
         assembler: Default::default(),
         pacer: pacer::Pacer::new(),
-        log: LogClient::of(node),
+        store,
+        log,
     });
-    shelves.log.report_round_trips();
-    let (voter, running) =
-        Voter::open(node, &host, store, shelves.log.clone(), hangs.clone(), Halt(halt)).await?;
     let ancestry = |archive| ancestry::Ancestry::new(archive, voter.feed.clone(), shelves.store.clone());
     let ancestry = host.archive.clone().map(ancestry).map(Arc::new);
     let router = raft::routes(routes::of_store(Router::new(), shelves.clone()), &voter);
+    let router = stream::routes(router, &voter);
     let router = routes::of_voter(router, voter.clone(), shelves.clone(), ancestry.clone());
     let mut tasks = JoinSet::new();
     tasks.spawn(running);

@@ -12,11 +12,14 @@ use crate::disk::{
     journal::{Journal, Label, Place},
 };
 use alloy_primitives::B256;
+use flotilla_commit::Ledger as _;
 use flotilla_log::{
     body::Body,
     ledger::{FrameRef, History, Ledger, Listing, RESTORE_STRIDE, SlotInfo},
 };
-use flotilla_protocol::{Frame, FrameHash, Placement, Reorg, Slot, Split, cluster::Cluster, codec};
+use flotilla_protocol::{
+    Frame, FrameHash, FrameHeader, Placement, Reorg, Slot, Split, cluster::Cluster, codec,
+};
 use futures::future::try_join_all;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -52,13 +55,15 @@ impl LogDisk {
     pub async fn open(cluster: &Cluster, data_dir: &Path, is_voter: bool) -> Result<Self, Error> {
         let disk = Arc::new(FileDisk::open(&folder(data_dir)).await?);
         let (mut ledger, mut last, mut voters, mut raft_damage) = (None, (0, 0), Vec::new(), None);
+        let mut tail = flotilla_commit::Store::default();
         match Wal::open(disk.clone(), &flotilla_log::genesis(&cluster.params, cluster.founders()), no_halt())
             .await
         {
             Err(damage @ Error::Corrupt { .. }) => raft_damage = Some(damage),
             wal => {
-                let (replayed, configuration) =
-                    wal.and_then(|wal| Ok((wal.replay()?, wal.configuration())))?;
+                let wal = wal?;
+                let (replayed, configuration) = (wal.replay()?, wal.configuration());
+                tail = wal.tail().store;
                 if replayed.feed.read(|ledger| *ledger.params() != cluster.params) {
                     return Err(Error::OtherCluster);
                 }
@@ -74,6 +79,14 @@ impl LogDisk {
         for (Label { slot, key }, place) in records {
             places.entry(slot).or_default().insert(key, place);
         }
+        if let Some(ledger) = &mut ledger {
+            let has_body = |it: &FrameHeader| {
+                places.get(&it.position.slot).is_some_and(|slot| slot.contains_key(&it.hash()))
+            };
+            tail.trim(ledger.place());
+            tail.keep_whole(|it| it.item.header().is_none_or(has_body));
+            ledger.take_tail(&tail);
+        }
         Ok(Self { ledger, last, voters, raft_damage, journal, is_damaged, places })
     }
 
@@ -87,7 +100,7 @@ impl LogDisk {
         self.raft_damage.as_ref()
     }
 
-    /// A voter's, counting entries that may not have been committed.
+    /// A voter's, counting entries that may not have been committed, and what it had accepted in an open stream.
     pub fn ledger(&self) -> Option<&Ledger> {
         self.ledger.as_ref()
     }

@@ -11,6 +11,7 @@ use super::{
     raft::{self, Custody, LEAD_EXPIRY, Machine, Mandate, Raft, Rejoin, Succession, Wal},
     reports::Reports,
     store::Store,
+    stream,
     time::{self, Timekeeper},
     trust::Trust,
 };
@@ -59,6 +60,7 @@ pub(super) struct Voter {
     pub wal: Wal,
     pub appends: raft::Appends,
     pub proposer: Proposer,
+    pub streams: stream::Streams,
     pub rejoin: Rejoin,
     /// Set once it is safe to take part.
     pub raft: OnceLock<Raft>,
@@ -134,6 +136,7 @@ impl Voter {
             wal: wal.clone(),
             appends: Default::default(),
             proposer: Proposer::new(store),
+            streams: Default::default(),
             raft: OnceLock::new(),
             mandate: Mutex::default(),
             reads: Rounds::new(tokio::sync::Semaphore::MAX_PERMITS),
@@ -160,8 +163,9 @@ impl Voter {
     }
 
     async fn run(self: Arc<Self>, mut machine: Machine, host: Host, node: Node) -> Result<(), Error> {
-        let id = self.rejoin.prepare().await?;
+        let (id, evidence) = self.rejoin.prepare().await?;
         machine.found_on(&self.rejoin.configuration()).await?;
+        let acceptor = stream::start(&self, evidence).await?;
         let raft =
             StopOnDrop(raft::start(id, self.links.clone(), self.wal.clone(), machine, &host.tuning).await?);
         let raft = self.raft.get_or_init(|| raft.0.clone());
@@ -181,6 +185,9 @@ impl Voter {
             never = super::revocations::keep(&self, &node, host.archive.as_ref()) => match never {},
             never = super::reconfigure::end_abandoned(&self) => match never {},
             never = raft::spread_tallies(&self, raft) => match never {},
+            ended = acceptor => ended,
+            never = stream::salvage_in_doubt(&self) => match never {},
+            never = stream::keep_open(&self) => match never {},
             never = time::keep(&self) => never,
             never = self.stalls.measure() => match never {},
             never = self.ready.on_stop(self.leave(raft)) => match never {},
@@ -197,6 +204,7 @@ impl Voter {
     }
 
     async fn leave(&self, raft: &Raft) {
+        stream::leave(self).await;
         raft::succeeded(raft).await;
         let is_noted = self.rejoin.leave(raft).await.is_some();
         tracing::info!(is_noted, "left the other voters");
@@ -229,7 +237,7 @@ impl Voter {
     }
 
     /// `None` unless this voter leads. Its ledger is then up to date, because it has applied an entry of its own term.
-    fn mandate(&self) -> Option<Mandate> {
+    pub fn mandate(&self) -> Option<Mandate> {
         let mut last = self.mandate.lock();
         let metrics = self.raft.get()?.metrics();
         let metrics = metrics.borrow_watched();

@@ -1,7 +1,7 @@
 //! Well-formed requests to a log node, for a fuzzer to start from.
 
 use bytes::Bytes;
-use flotilla_log::{body::Body, ledger::Command, messages::*, shares::Share};
+use flotilla_log::{body::Body, ledger::Command, ledger::Item, messages::*, shares::Share};
 use flotilla_net::tagged;
 use flotilla_protocol::{ChainSet, Frame, rpc::Request};
 
@@ -9,14 +9,19 @@ use flotilla_protocol::{ChainSet, Frame, rpc::Request};
 pub fn sample_requests(frame: &Frame) -> Vec<(&'static str, Bytes)> {
     let (hash, body) = (frame.header.hash(), Body::pack(frame).packed);
     let chains = ChainSet::from_iter(frame.header.parts.iter().map(|part| part.chain));
-    let shares = Share::coded(hash, &body, 3).into_iter().map(|share| sample(RelayShare(share)));
+    let shares = Share::coded(hash, &body, 3).into_iter().map(|share| sample(RelayShare(share, None)));
     let mark = tagged::decode(&tagged::encode(&hash)).expect("a mark is a hash");
+    let item = Item::SentFrame { header: frame.header.clone().into(), origins: Default::default() };
+    let offer = Offer(frame.header.epoch, item);
     let others = [
+        sample(offer.clone()),
+        sample(GetCommitted),
         sample(PutShare {
             share: Share::whole(hash, &body),
+            offer: offer.clone(),
             relay_to: vec![0, 1],
             is_for_followers: true,
-            origins: Some(Default::default()),
+            cuts: true,
         }),
         sample(PutBody(body.clone())),
         sample(Propose { command: Command::Append { epoch: 1, items: Vec::new() }, after: None }),
@@ -28,7 +33,7 @@ pub fn sample_requests(frame: &Frame) -> Vec<(&'static str, Bytes)> {
         sample(CompareBuilders { epoch: 1, delays: Default::default() }),
         sample(GetWork { seen_version: None, cores: 1, workload: Default::default() }),
         sample(Subscribe { with_frames: true }),
-        sample(AwaitLead(Some(Cursor { index: 0, mark }))),
+        sample(AwaitLead(Some(Cursor { index: 0, mark }), Default::default())),
         sample(ListUnfinal(Some(hash))),
         sample(Lookup { slot: 1, with_frames: true }),
         sample(GetBody(hash)),

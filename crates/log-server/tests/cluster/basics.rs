@@ -23,7 +23,7 @@ async fn followers_get_every_frame_in_order_and_records_read_back() {
             Event::Final { slot } => finals.push(slot),
             _ => {}
         }
-        if index >= committed {
+        if index >= committed.index {
             break;
         }
     }

@@ -7,7 +7,7 @@ use crate::{
     world::{ALL, CHAINS},
 };
 use bytes::Bytes;
-use flotilla_log::{AppendError, LogClient, Select, Unverified};
+use flotilla_log::{AppendError, LogClient, Reached, Select, Unverified};
 use flotilla_log_server::testing::{made_up_frame, made_up_verdicts};
 use flotilla_protocol::{Epoch, Event, Redo, RedoSource, Tip};
 use futures::future::{Either, pending};
@@ -36,11 +36,25 @@ impl Actor {
         }
     }
 
+    /// Follows ahead of the ledger.
+    pub async fn give_receipts(&self) {
+        let (mut follower, mut replica) = (self.log.follow_ahead(Select::Frames), Replica::of_frames());
+        let mut reached = Reached::default();
+        loop {
+            let (index, event) = follower.next().await;
+            reached.pass(index, &event);
+            self.oracle.lock().observe_ahead(&mut replica, reached, &event);
+        }
+    }
+
     pub async fn read_committed(&self) {
         loop {
             let seen_before = self.oracle.lock().newest;
             if let Ok(committed) = self.log.committed().await {
-                assert!(committed >= seen_before, "a read of the committed index went back in time");
+                assert!(
+                    committed.covers(&seen_before),
+                    "a read went back from {seen_before:?} to {committed:?}"
+                );
             }
             sleep(self.dice.millis(200)).await;
         }

@@ -11,7 +11,13 @@ use crate::{
     world::{ALL, World},
 };
 use bytes::Bytes;
-use flotilla_log::{Appender, LogClient, Select, body::Body, messages::PutShare, shares::Share};
+use flotilla_log::{
+    Appender, LogClient, Select,
+    body::Body,
+    ledger::Item,
+    messages::{Offer, PutShare},
+    shares::Share,
+};
 use flotilla_log_server::testing::made_up_frame;
 use flotilla_net::Caller;
 use flotilla_protocol::{Epoch, Event, Frame, Tip, cluster::Role};
@@ -19,11 +25,11 @@ use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
 /// Bodies that go whole, and in coded shares.
-const SMALL: usize = 1 << 10;
-const LARGE: usize = 30 << 10;
+pub const SMALL: usize = 1 << 10;
+pub const LARGE: usize = 30 << 10;
 
 /// A log with no client but one builder, and its nodes with the leader first.
-async fn quiet(dice: Dice, voters: usize, mirrors: usize) -> (World, Builder, Vec<Name>) {
+pub async fn quiet(dice: Dice, voters: usize, mirrors: usize) -> (World, Builder, Vec<Name>) {
     let mut world = World::new(dice, voters, mirrors);
     world.names().iter().for_each(|name| world.start(name));
     let builder = Builder::replace_clients(&mut world).await;
@@ -156,7 +162,9 @@ fn bad_shares_are_stored_nowhere_and_only_delay_their_frame() {
         for (mut share, name) in shares.into_iter().zip(&logs) {
             share.bytes = vec![0xbd; share.bytes.len()].into();
             let relay_to = Vec::from_iter(0..logs.len() as u16);
-            let put = PutShare { share, relay_to, is_for_followers: true, origins: None };
+            let item = Item::SentFrame { header: frame.header.clone().into(), origins: Default::default() };
+            let offer = Offer(frame.header.epoch, item);
+            let put = PutShare { share, offer, relay_to, is_for_followers: true, cuts: false };
             let voter = faulty.peer(world.cluster.node(name).unwrap());
             voter.call(&put, Duration::from_secs(1)).await.unwrap().unwrap();
         }
@@ -277,11 +285,11 @@ fn a_leader_whose_disk_has_lost_the_only_body_of_an_entry_stops_and_does_not_com
     });
 }
 
-struct Builder {
-    log: LogClient,
-    appender: Appender,
-    epoch: Epoch,
-    tip: Tip,
+pub struct Builder {
+    pub log: LogClient,
+    pub appender: Appender,
+    pub epoch: Epoch,
+    pub tip: Tip,
     /// The numbers of its transactions, which no other has.
     made: std::ops::Range<u64>,
 }
@@ -318,7 +326,7 @@ impl Builder {
         self.appender.frame(frame).await.ok()
     }
 
-    async fn append(&mut self, bytes: usize) {
+    pub async fn append(&mut self, bytes: usize) {
         self.append_while_it_runs(bytes).await.expect("an appender that runs");
     }
 
@@ -328,7 +336,7 @@ impl Builder {
     }
 
     /// Says how long a frame of this size took.
-    async fn commit(&mut self, bytes: usize) -> Duration {
+    pub async fn commit(&mut self, bytes: usize) -> Duration {
         let sent = Instant::now();
         self.append(bytes).await;
         self.appender.flush().await.unwrap();

@@ -22,6 +22,7 @@ mod repair;
 mod replica;
 mod slow_links;
 mod storm;
+mod stream;
 mod world;
 
 use dice::Dice;

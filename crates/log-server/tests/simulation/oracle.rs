@@ -2,6 +2,7 @@
 
 use crate::replica::Replica;
 use bytes::Bytes;
+use flotilla_log::Reached;
 use flotilla_protocol::{Epoch, Event, LogIndex, RecordHash, Slot};
 use parking_lot::Mutex;
 use std::{
@@ -25,8 +26,8 @@ pub struct Seen {
     pub finals: BTreeMap<Slot, RecordHash>,
     /// Every transaction that anyone was told is committed.
     pub receipts: BTreeSet<Bytes>,
-    /// The newest index that anyone has seen, heartbeats aside.
-    pub newest: LogIndex,
+    /// The furthest that anyone has seen, heartbeats aside.
+    pub newest: Reached,
     /// When each epoch's first frame reached a follower.
     pub first_frames: BTreeMap<Epoch, Instant>,
     pub leases: BTreeSet<Epoch>,
@@ -46,6 +47,17 @@ pub const VOUCHED: &str = "the operator vouched";
 impl Seen {
     pub fn mark(&mut self, path: &'static str) {
         *self.marks.entry(path).or_default() += 1;
+    }
+
+    pub fn observe_ahead(&mut self, replica: &mut Replica, reached: Reached, event: &Event) {
+        replica.is_after_vouch = self.marks.contains_key(VOUCHED);
+        replica.apply(event);
+        if replica.caught_up {
+            self.newest.place = self.newest.place.max(reached.place);
+        }
+        if let Event::Frame(frame) = event {
+            self.receipts.extend(frame.body.iter().map(|part| corrected(&part.0)));
+        }
     }
 
     pub fn observe(&mut self, replica: &mut Replica, index: LogIndex, event: &Event) {
@@ -69,7 +81,7 @@ impl Seen {
                 _ => {}
             }
             if *event != Event::Heartbeat {
-                self.newest = self.newest.max(index);
+                self.newest.index = self.newest.index.max(index);
             }
         }
         if let Event::Frame(frame) = event {

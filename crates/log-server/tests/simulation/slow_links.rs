@@ -110,9 +110,9 @@ fn a_builder_is_succeeded_in_time_among_voters_in_distant_regions() {
 fn known_n285_the_log_serves_when_every_round_trip_outlasts_the_lease() {
     let served = for_seeds(0..1, async |dice| {
         let world = slowed(dice, 300, |_, _| true).await;
-        let before = world.oracle.lock().newest;
+        let before = world.oracle.lock().newest.index;
         sleep(Duration::from_secs(10)).await;
-        world.oracle.lock().newest > before
+        world.oracle.lock().newest.index > before
     });
     assert_eq!(served, [true], "N285: Raft takes no write without a lease");
 }

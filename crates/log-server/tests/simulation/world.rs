@@ -17,7 +17,7 @@ use flotilla_protocol::{
     ChainSet, Params,
     cluster::{Cluster, Role},
 };
-use futures::future::{join, pending};
+use futures::future::{join3, pending};
 use parking_lot::Mutex;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -145,7 +145,9 @@ impl World {
                     actor.stand_by_and_build().await;
                 }
                 Role::Verifier => actor.verify().await,
-                Role::Gateway => drop(join(actor.follow(Select::Frames), actor.read_committed()).await),
+                Role::Gateway => drop(
+                    join3(actor.follow(Select::Frames), actor.give_receipts(), actor.read_committed()).await,
+                ),
                 Role::Chain => actor.follow(Select::Records { after: 0 }).await,
             }
         };

@@ -1,17 +1,21 @@
 //! A builder's ordered, pipelined stream of frames and seals.
 //!
-//! A frame's shares are [spread](super::spread), and at once the frame is proposed, without waiting for earlier answers.
+//! A frame's shares are [spread](super::spread) with its offer to the [stream](flotilla_commit), whose choice lets the
+//! builder go on. At once the frame is proposed too, without waiting for earlier answers. No offer is repeated: the leader
+//! closes a stream that misses an item, and Raft then orders that.
+//!
 //! The leader holds the proposal until it has rebuilt the body. If a proposal falls short, later ones repeat all items that
 //! are not yet acknowledged, until one is taken whole. So proposals may be lost, pass each other or be repeated, and the
 //! log still takes each item once and in order.
 
-use super::{LogClient, LogError, spread::spread, stores::Store};
+use super::{LogClient, LogError, early, spread::spread, stores::Store};
 use crate::{
     body::{Body, MAX_FRAME_BYTES},
     ledger::{Applied, Command, Item, Rejection},
-    messages::{ItemPlace, PutBody, StoreError},
+    messages::{Acked, FollowAcks, ItemPlace, Offer, PutBody, StoreError},
 };
 use bytes::Bytes;
+use flotilla_commit::{Ack, Place, Span, Writer, WriterEffect, WriterInput};
 use flotilla_probe::{Step, step};
 use flotilla_protocol::{Branch, Epoch, ExtendError, Frame, FrameHash, Lease, Origins, Seal};
 use futures::{
@@ -33,8 +37,11 @@ use tokio::{
 };
 
 const QUEUE: usize = 16;
-/// The most items that are not yet committed.
+/// The most items that are neither chosen nor committed, and the most in one proposal.
 const WINDOW: usize = 64;
+/// The most that the ledger lacks. That outlasts an election.
+const MAX_OPEN: usize = 256;
+const QUEUED_ACKS: usize = 256;
 const MAX_PROPOSALS: usize = 16;
 /// Each waits for its commit, so these must outlast the longest write. Otherwise slow disks would look like silence.
 const MAX_BEATS: usize = 512;
@@ -100,16 +107,22 @@ pub struct Appender {
 
 struct Signals {
     heartbeat: Notify,
+    chosen: watch::Sender<FrameHash>,
     window_has_room: AtomicBool,
     disks_have_room: AtomicBool,
 }
 
 impl Appender {
     pub(super) fn start(log: LogClient, epoch: Epoch, smallest_coded: usize) -> Self {
-        let (inputs, queued) = mpsc::channel(QUEUE);
+        let ((inputs, queued), (acked, acks)) = (mpsc::channel(QUEUE), mpsc::channel(QUEUED_ACKS));
         let (failure, error) = watch::channel(None);
         let disks_have_room = log.0.stores.is_majority(|store| store.has_room.load(Relaxed)).into();
-        let signals = Signals { heartbeat: Notify::new(), window_has_room: true.into(), disks_have_room };
+        let signals = Signals {
+            heartbeat: Notify::new(),
+            chosen: Default::default(),
+            window_has_room: true.into(),
+            disks_have_room,
+        };
         let pipeline = Pipeline {
             log,
             epoch,
@@ -122,9 +135,10 @@ impl Appender {
             let ended = tokio::select! {
                 biased;
                 () = failure.closed() => return,
-                ended = pipeline.append(queued) => ended,
+                ended = pipeline.append(queued, acks) => ended,
                 ended = pipeline.beat() => ended,
                 never = pipeline.watch_stores() => match never {},
+                () = pipeline.listen_for_acks(acked) => return,
             };
             failure.send_replace(ended.err());
         });
@@ -151,7 +165,12 @@ impl Appender {
         self.signals.heartbeat.notify_one();
     }
 
-    /// Waits until everything queued so far is committed.
+    /// Has the newest frame that a stream has chosen. The ledger will take that, and all before it.
+    pub fn chosen(&self) -> watch::Receiver<FrameHash> {
+        self.signals.chosen.subscribe()
+    }
+
+    /// Waits until everything queued so far is in the ledger.
     pub async fn flush(&self) -> Result<(), AppendError> {
         let (done, flushed) = oneshot::channel();
         self.queue(Input::Flush(done)).await?;
@@ -190,26 +209,34 @@ struct Pipeline {
 }
 
 impl Pipeline {
-    async fn append(&self, mut inputs: mpsc::Receiver<Input>) -> Result<(), AppendError> {
+    async fn append(
+        &self,
+        mut inputs: mpsc::Receiver<Input>,
+        mut acks: mpsc::Receiver<Acked>,
+    ) -> Result<(), AppendError> {
         // Items are numbered from 0. `open` holds those from number `committed` on.
         let (mut open, mut flushes) = (VecDeque::<Open>::new(), VecDeque::new());
         let (mut committed, mut proposed, mut proposals) = (0, 0usize, FuturesUnordered::new());
-        let (mut fell_short, mut stuck_since) = (false, None);
+        let (mut fell_short, mut stuck_since, mut writer) = (false, None, Writer::new(Place::default()));
         loop {
             while let Some((_, done)) = flushes.pop_front_if(|(needed, _)| *needed <= committed) {
                 _ = oneshot::Sender::send(done, ());
             }
             let taken = committed + open.len();
-            let is_gathering = !inputs.is_empty() && open.len() < WINDOW;
-            let has_news = proposed < taken && proposals.len() < MAX_PROPOSALS;
+            let has_room = writer.in_flight() < WINDOW && open.len() < MAX_OPEN;
+            let is_gathering = !inputs.is_empty() && has_room;
+            // A repeat that cannot hold them all would bring no news.
+            let can_overlap = proposals.len() < MAX_PROPOSALS && (!fell_short || open.len() <= WINDOW);
+            let has_news = proposed < taken && can_overlap;
             if !is_gathering && (has_news || !open.is_empty() && proposals.is_empty()) {
                 let skipped = if fell_short || proposals.is_empty() { 0 } else { proposed - committed };
                 let after = skipped.checked_sub(1).map(|last| ItemPlace::of(self.epoch, &open[last].item));
-                let (numbers, items) =
-                    (committed + skipped..taken, open.range(skipped..).map(|it| it.item.clone()));
-                let proposal = self.propose(after, items.collect());
+                let items = Vec::from_iter(open.range(skipped..).take(WINDOW).map(|it| it.item.clone()));
+                let numbers = committed + skipped..committed + skipped + items.len();
+                (proposed, *self.last_proposal.lock()) = (numbers.end, Some(Instant::now()));
+                let proposal = self.propose(after, items);
                 proposals.push(async move { proposal.await.map(|answer| (numbers, answer)) });
-                (proposed, *self.last_proposal.lock()) = (taken, Some(Instant::now()));
+                continue;
             }
             tokio::select! {
                 biased;
@@ -218,7 +245,8 @@ impl Pipeline {
                         fell_short = accepted < numbers.len();
                         // Each item names the one before, so the log has all that come before one that it has.
                         if accepted > 0 && numbers.start + accepted > committed {
-                            open.drain(..numbers.start + accepted - committed);
+                            let last = open.drain(..numbers.start + accepted - committed).next_back();
+                            writer.step(WriterInput::Applied(last.expect("it took some").item.span(self.epoch).end));
                             (committed, stuck_since) = (numbers.start + accepted, None);
                         }
                     }
@@ -234,14 +262,63 @@ impl Pipeline {
                         proposals.clear();
                     }
                 },
-                input = inputs.recv(), if open.len() < WINDOW => match input {
-                    None => return Ok(()),
-                    Some(Input::Flush(done)) => flushes.push_back((taken, done)),
-                    Some(Input::Seal(item)) => open.push_back(Open { item, body: None }),
-                    Some(Input::Frame(frame, origins)) => open.push_back(self.send(&frame, origins, taken)?),
-                },
+                Some(Acked(ack)) = acks.recv() => self.hear(ack, &mut writer, &open),
+                input = inputs.recv(), if has_room => {
+                    let next = match input {
+                        None => return Ok(()),
+                        Some(Input::Flush(done)) => {
+                            flushes.push_back((taken, done));
+                            continue;
+                        }
+                        Some(Input::Seal(item)) => self.send_seal(item),
+                        Some(Input::Frame(frame, origins)) => self.send(&frame, origins, taken)?,
+                    };
+                    // The first says where the run begins. The log refuses any other that is out of turn.
+                    let span = next.item.span(self.epoch);
+                    if span.place != writer.next() {
+                        writer = Writer::new(span.place);
+                    }
+                    writer.step(WriterInput::Append(span));
+                    open.push_back(next);
+                }
             }
         }
+    }
+
+    fn hear<I>(
+        &self,
+        Ack { stream, voters, process, end, .. }: Ack<I>,
+        writer: &mut Writer<Span>,
+        open: &VecDeque<Open>,
+    ) {
+        let ack = Ack { stream, voters, process, end, items: Vec::new() };
+        if let [WriterEffect::Chosen(end)] = writer.step(WriterInput::Acked(ack))[..] {
+            self.log.0.leader.seen.lock().1 = end;
+            let mut chosen = open.iter().rev().filter(|it| it.item.span(self.epoch).place < end);
+            if let Some((frame, _)) = chosen.find_map(|it| it.body.as_ref()) {
+                self.signals.chosen.send_replace(*frame);
+            }
+        }
+    }
+
+    async fn listen_for_acks(&self, acked: mpsc::Sender<Acked>) {
+        let listen = |store: Arc<Store>| {
+            let acked = acked.clone();
+            async move {
+                loop {
+                    early::receive(&store, &FollowAcks { with_items: false }, |ack| _ = acked.try_send(ack))
+                        .await;
+                }
+            }
+        };
+        early::listen_to_all(&self.log, listen).await
+    }
+
+    fn send_seal(&self, item: Item) -> Open {
+        for voter in self.log.0.stores.all().iter().filter(|store| store.votes() && store.takes_more()) {
+            tokio::spawn(voter.put(Offer(self.epoch, item.clone()), 0));
+        }
+        Open { item, body: None }
     }
 
     fn send(&self, frame: &Frame, origins: Arc<Origins>, turn: usize) -> Result<Open, AppendError> {
@@ -251,8 +328,9 @@ impl Pipeline {
             return Err(AppendError::Invalid(format!("a frame may take {MAX_FRAME_BYTES} bytes")));
         }
         self.log.0.unfinal.lock().insert(hash, &body);
-        spread(&self.log, hash, &body.packed, &origins, turn, body.packed.len() >= self.smallest_coded);
         let item = Item::SentFrame { header: frame.header.clone().into(), origins };
+        let is_coded = body.packed.len() >= self.smallest_coded;
+        spread(&self.log, hash, &body.packed, &Offer(self.epoch, item.clone()), turn, is_coded);
         Ok(Open { item, body: Some((hash, body.packed)) })
     }
 
@@ -287,7 +365,9 @@ impl Pipeline {
         let (accepted, stopped, has_room) =
             match self.log.propose_after(after, Command::Append { epoch: self.epoch, items }).await {
                 Ok(Applied::Appended { accepted, stopped, has_room }) => (accepted, stopped, has_room),
-                Ok(_) | Err(LogError::Unavailable) => return Ok(Answer::Accepted(0)),
+                Ok(_) | Err(LogError::Unavailable | LogError::Refused(Rejection::OtherStream)) => {
+                    return Ok(Answer::Accepted(0));
+                }
                 Err(LogError::Refused(why @ (Rejection::Lacks(_) | Rejection::DisksFull))) => {
                     return Ok(Answer::Unready(why));
                 }

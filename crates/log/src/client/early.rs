@@ -74,6 +74,21 @@ pub(super) async fn listen_to_all<F: Future<Output = ()> + Send + 'static>(
     }
 }
 
+/// Gives `add` what one node pushes. Returns a little after that has failed.
+pub(super) async fn receive<P: serde::de::DeserializeOwned>(
+    store: &Store,
+    request: &impl Request<Response = Option<P>>,
+    add: impl Fn(P),
+) {
+    if let Ok(mut pushes) = store.peer.subscribe(request, PUSH_TIMEOUT).await {
+        while let Ok(Some(pushed)) = pushes.next(PUSH_TIMEOUT).await {
+            pushed.into_iter().for_each(&add);
+        }
+    }
+    store.shun();
+    sleep(RETRY_PAUSE).await;
+}
+
 impl LogClient {
     /// The frames that reach this client's followers ahead of their commit, so that work on them can begin. They may never
     /// be committed, and a slow reader misses some.
@@ -117,20 +132,11 @@ impl<T> Early<T> {
         let mut keeping_up = self.keeping_up.subscribe();
         loop {
             _ = keeping_up.wait_for(|keeping_up| *keeping_up).await;
-            let receive = async {
-                if let Ok(mut pushes) = store.peer.subscribe(&request, PUSH_TIMEOUT).await {
-                    while let Ok(Some(pushed)) = pushes.next(PUSH_TIMEOUT).await {
-                        pushed.into_iter().for_each(&add);
-                    }
-                }
-                store.shun();
-            };
             tokio::select! {
                 biased;
-                () = receive => {}
-                _ = async { keeping_up.wait_for(|keeping_up| !*keeping_up).await.is_ok() } => {}
+                () = receive(store, &request, &add) => {}
+                _ = async { keeping_up.wait_for(|keeping_up| !*keeping_up).await.is_ok() } => sleep(RETRY_PAUSE).await,
             }
-            sleep(RETRY_PAUSE).await;
         }
     }
 

@@ -7,18 +7,20 @@
 
 use super::{
     LogClient, LogError, OtherHistory,
+    chosen::{Chosen, News, Sealer},
     early::{Early, listen_to_all},
     notices::Notices,
+    stores::Store,
 };
 use crate::{
     body::Body,
     ledger::{FrameRef, Notice, RESTORE_STRIDE},
-    messages::{Cursor, Gap, Lead},
+    messages::{Acked, Cursor, FollowAcks, Gap, Lead},
 };
 use flotilla_protocol::{
     Epoch, Event, Extract, Frame, LogIndex, Origins, RecordHeader, Session, Slot, SlotEnv,
 };
-use futures::{FutureExt, Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, future::Either, stream};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
@@ -28,6 +30,8 @@ use tokio::{
 
 const READY_EVENTS: usize = 64;
 const QUEUED_NOTICES: usize = 4096;
+/// The ledger gives an item whose acknowledgements are dropped.
+const QUEUED_ACKS: usize = 256;
 /// Bodies on their way share these places. One takes a place for each [`PLACE_BYTES`], and up to a 32nd of them.
 /// A follower gets at most this many frames in a round trip, so it must be well over what a builder makes in one.
 const FETCH_PLACES: u32 = 256;
@@ -62,8 +66,8 @@ struct Pulse {
 }
 
 impl Follower {
-    pub(super) fn start(log: LogClient, select: Select) -> Self {
-        let (sender, events) = mpsc::channel(READY_EVENTS);
+    pub(super) fn start(log: LogClient, select: Select, is_ahead: bool) -> Self {
+        let ((sender, events), (acked, acks)) = (mpsc::channel(READY_EVENTS), mpsc::channel(QUEUED_ACKS));
         let pulse = Arc::<Mutex<_>>::default();
         let alarm = log.0.alarm.clone();
         let feed = Feed {
@@ -77,14 +81,16 @@ impl Follower {
             events: sender,
             pulse: pulse.clone(),
             early: Arc::default(),
+            is_ahead,
         };
         tokio::spawn(alarm.guard(async move {
             tokio::select! {
                 biased;
                 () = feed.events.closed() => {}
                 never = feed.log.read_leaders_clock(), if feed.with_frames && !feed.log.0.is_builder => match never {},
-                other = feed.run(select) => drop(feed.log.0.other_history.set(other)),
+                other = feed.run(select, acks) => drop(feed.log.0.other_history.set(other)),
                 () = feed.listen(), if feed.with_frames => {}
+                () = feed.listen_for_acks(acked), if is_ahead => {}
             }
         }));
         Self { events, pulse, epoch: 0 }
@@ -115,14 +121,16 @@ impl Follower {
 struct Feed {
     log: LogClient,
     with_frames: bool,
+    /// It gives what a stream has chosen, ahead of the ledger.
+    is_ahead: bool,
     events: mpsc::Sender<(LogIndex, Event)>,
     pulse: Arc<Mutex<Option<Pulse>>>,
     early: Arc<Early<Body>>,
     extracts: Option<(Session, Arc<Early<Extract>>)>,
 }
 
-/// A notice, and when it was heard of unless it is a replay of the past.
-type Queued = (LogIndex, Notice, Option<Instant>);
+/// With when it was heard of, unless it is a replay of the past.
+type Queued = (LogIndex, News, Option<Instant>);
 
 /// What the reader has been given.
 #[derive(Clone)]
@@ -153,7 +161,7 @@ impl Progress {
 }
 
 impl Feed {
-    async fn run(&self, select: Select) -> OtherHistory {
+    async fn run(&self, select: Select, mut acks: mpsc::Receiver<Acked>) -> OtherHistory {
         let base = match select {
             Select::Frames | Select::Extracts(_) => None,
             Select::Records { after } => Some(after),
@@ -161,9 +169,9 @@ impl Feed {
         let mut progress = Progress { index: 0, base, records: BTreeMap::new(), epoch: None };
         loop {
             let (notices, queued) = mpsc::channel(QUEUED_NOTICES);
-            let given = progress.clone();
+            let (given, acks) = (progress.clone(), &mut acks);
             let receive = async move {
-                if let Err(other) = self.receive(&given, &notices).await {
+                if let Err(other) = self.receive(&given, acks, &notices).await {
                     return other;
                 }
                 // The other loop ends once it has handed over what is queued.
@@ -181,10 +189,32 @@ impl Feed {
     }
 
     /// Returns when the leader no longer has the next notice.
-    async fn receive(&self, given: &Progress, out: &mpsc::Sender<Queued>) -> Result<(), OtherHistory> {
-        let mut pushes = Notices::new(&self.log, self.with_frames, self.introduce(given, out).await?);
+    async fn receive(
+        &self,
+        given: &Progress,
+        acks: &mut mpsc::Receiver<Acked>,
+        out: &mpsc::Sender<Queued>,
+    ) -> Result<(), OtherHistory> {
+        let (reached, mut chosen) = self.introduce(given, out).await?;
+        let pushes = Notices::new(&self.log, self.with_frames, reached);
+        let mut pushes =
+            std::pin::pin!(stream::unfold(pushes, |mut it| async { Some((it.next().await, it)) }));
         loop {
-            let (notices, lead) = match pushes.next().await {
+            while let Some((index, news, end)) = chosen.take() {
+                self.log.0.leader.seen.lock().1 = end;
+                for news in news {
+                    _ = out.send((index, news, Some(Instant::now()))).await;
+                }
+            }
+            let push = tokio::select! {
+                biased;
+                Some(push) = pushes.next() => push,
+                Some(Acked(ack)) = acks.recv() => {
+                    chosen.hear(ack);
+                    continue;
+                }
+            };
+            let (notices, lead) = match push {
                 Ok(news) => news,
                 Err(Gap::TooFarBehind) => return Ok(()),
                 Err(Gap::OtherHistory) => return Err(OtherHistory::Events),
@@ -195,7 +225,8 @@ impl Feed {
             }
             let heard = Some(Instant::now());
             for (index, notice) in notices {
-                _ = out.send((index, notice, heard)).await;
+                let notice = chosen.notice(index, notice).or(Err(OtherHistory::Events))?;
+                _ = out.send((index, News::Notice(notice), heard)).await;
             }
         }
     }
@@ -219,11 +250,16 @@ impl Feed {
     }
 
     /// Sends everything from `Start` to `CaughtUp`, and returns where that leads.
-    async fn introduce(&self, given: &Progress, out: &mpsc::Sender<Queued>) -> Result<Cursor, OtherHistory> {
+    async fn introduce(
+        &self,
+        given: &Progress,
+        out: &mpsc::Sender<Queued>,
+    ) -> Result<(Cursor, Chosen), OtherHistory> {
         let (index, base) = (given.index, given.base);
-        let send = async |event| _ = out.send((index, Notice::Other(event), None)).await;
+        let send = async |event| _ = out.send((index, News::Notice(Notice::Other(event)), None)).await;
         let (replay, reached) = persist(|| self.log.replay(self.with_frames)).await;
         self.compare(given, &replay).await?;
+        let chosen = Chosen::after(&replay, reached.index);
         for notice in replay {
             match notice {
                 Notice::Other(Event::Start { base: newest, open }) => match base {
@@ -233,12 +269,12 @@ impl Feed {
                     _ => send(Event::Start { base: newest, open }).await,
                 },
                 Notice::Other(Event::CaughtUp { .. }) => {
-                    _ = out.send((reached.index, notice, Some(Instant::now()))).await
+                    _ = out.send((reached.index, News::Notice(notice), Some(Instant::now()))).await
                 }
-                _ => _ = out.send((index, notice, None)).await,
+                _ => _ = out.send((index, News::Notice(notice), None)).await,
             }
         }
-        Ok(reached)
+        Ok((reached, chosen))
     }
 
     /// Starts at `base`, and leads through each final slot to `newest`, on top of which `open` opens.
@@ -268,23 +304,27 @@ impl Feed {
                 _ => vec![Event::Start { base: info.header, open: next }],
             };
             for event in events {
-                _ = out.send((index, Notice::Other(event), None)).await;
+                _ = out.send((index, News::Notice(Notice::Other(event)), None)).await;
             }
         }
         Ok(())
     }
 
-    /// Returns when the notices end, or a body is no longer on the log.
+    /// Returns when the notices end, a body is no longer on the log, or a seal is not the ledger's.
     async fn deliver(&self, mut notices: mpsc::Receiver<Queued>, progress: &mut Progress) {
-        let origins = Mutex::new(Arc::default());
-        let complete = |(index, notice, heard)| {
-            let of_next = if let Notice::Other(Event::Origins(of_next)) = &notice {
+        let (origins, mut sealer) = (Mutex::new(Arc::default()), Sealer::default());
+        let complete = |(index, news, heard)| {
+            let of_next = if let News::Notice(Notice::Other(Event::Origins(of_next))) = &news {
                 of_next.clone()
             } else {
                 Arc::default()
             };
             let origins = std::mem::replace(&mut *origins.lock(), of_next);
             async move {
+                let notice = match news {
+                    News::Notice(notice) => notice,
+                    News::Seal(seal) => return Some((index, Either::Right(seal), heard)),
+                };
                 let event = match (notice, &self.extracts) {
                     (Notice::Frame(frame), None) => Event::Frame(self.frame(&frame, heard).await?),
                     (Notice::Frame(frame), Some(_)) => {
@@ -292,13 +332,27 @@ impl Feed {
                     }
                     (Notice::Other(event), _) => event,
                 };
-                Some((index, event, heard))
+                Some((index, Either::Left(event), heard))
             }
         };
-        let bytes = |(_, notice, _): &Queued| if let Notice::Frame(frame) = notice { frame.bytes } else { 0 };
+        let bytes = |(_, news, _): &Queued| {
+            if let News::Notice(Notice::Frame(frame)) = news { frame.bytes } else { 0 }
+        };
         let notices = stream::poll_fn(|context| notices.poll_recv(context));
         let mut events = std::pin::pin!(fetch_ahead(notices, bytes, complete));
         while let Some(Some((index, event, heard))) = events.next().await {
+            let event = match event {
+                Either::Right(seal) => sealer.seal(seal),
+                Either::Left(Event::Sealed { record, .. }) if sealer.has_sealed(record.slot()) => {
+                    (progress.records.get(&record.slot()) == Some(&record)).then_some(Event::Heartbeat)
+                }
+                Either::Left(event) => Some(event).inspect(|event| {
+                    if self.is_ahead {
+                        sealer.pass(event)
+                    }
+                }),
+            };
+            let Some(event) = event else { return };
             self.early.note_progress(heard);
             self.extracts.iter().for_each(|(_, early)| early.note_progress(heard));
             if let (Event::Frame(_) | Event::Extract(_), Some(heard)) = (&event, heard) {
@@ -351,6 +405,15 @@ impl Feed {
         }
     }
 
+    async fn listen_for_acks(&self, acked: mpsc::Sender<Acked>) {
+        let listen = |store: Arc<Store>| {
+            let (early, acked, request) =
+                (self.early.clone(), acked.clone(), FollowAcks { with_items: true });
+            async move { early.subscribe(&store, request, |ack| _ = acked.try_send(ack)).await }
+        };
+        listen_to_all(&self.log, listen).await
+    }
+
     async fn listen(&self) {
         match &self.extracts {
             Some((session, early)) => {
@@ -376,7 +439,9 @@ impl Feed {
             if let Ok(fetched) = attempt().await {
                 return Some(fetched);
             }
-            if let Ok(None) = self.log.locate(frame.hash).await {
+            // The ledger may have yet to list a frame that came ahead of it.
+            let is_due = !self.is_ahead || self.log.status().await.is_ok_and(|it| it.sealed >= frame.slot);
+            if is_due && let Ok(None) = self.log.locate(frame.hash).await {
                 return None;
             }
             sleep(RETRY_PAUSE).await;

@@ -6,7 +6,7 @@
 use super::{Contacts, LogError};
 use crate::{
     ledger::Outcome,
-    messages::{AwaitLead, Cursor, IDLE_POLL, NotLeader, Propose},
+    messages::{AwaitLead, IDLE_POLL, NotLeader, Propose},
 };
 use flotilla_net::{CallError, Peer, Refusal};
 use flotilla_protocol::rpc::Request;
@@ -42,7 +42,7 @@ pub struct Leader {
     slack: Mutex<Duration>,
 }
 
-type Seen = Arc<Mutex<Option<Cursor>>>;
+type Seen = Arc<Mutex<AwaitLead>>;
 type Search = BoxFuture<'static, Peer>;
 
 impl Leader {
@@ -169,7 +169,7 @@ impl Finder {
             let seen = seen.clone();
             async move {
                 OptionFuture::from(pause.map(sleep)).await;
-                let request = AwaitLead(*seen.lock());
+                let request = *seen.lock();
                 (node.call(&request, 4 * IDLE_POLL).await, node)
             }
         };

@@ -3,6 +3,7 @@
 mod abandoned;
 mod appender;
 mod budget;
+mod chosen;
 mod confirmed;
 mod contacts;
 mod early;
@@ -40,8 +41,8 @@ use crate::{
     cache::BodyCache,
     ledger::{Applied, Command, Rejection, Status},
     messages::{
-        GetBody, GetStatus, GetWork, IDLE_POLL, ItemPlace, ListStores, LogNodes, Propose, ToVoters, Work,
-        Workload,
+        GetBody, GetCommitted, GetStatus, GetWork, IDLE_POLL, ItemPlace, ListStores, LogNodes, Propose,
+        Reached, ToVoters, Work, Workload,
     },
     rounds::Rounds,
 };
@@ -49,7 +50,7 @@ use alloy_primitives::Bytes;
 use flotilla_net::{Alarm, Network, Node, OPERATOR, Refusal, Roster, Router};
 use flotilla_probe::{Step, step, threshold};
 use flotilla_protocol::{
-    Epoch, Lease, LogIndex, RecordHash, Reorg, Slot, Verdict,
+    Epoch, Lease, RecordHash, Reorg, Slot, Verdict,
     cluster::{Cluster, ClusterSettings, Role},
 };
 use futures::future::join;
@@ -96,7 +97,7 @@ pub struct Inner {
     cores: u16,
     /// On a builder, the bodies that it has appended or fetched and that are not final. Elsewhere, none.
     unfinal: parking_lot::Mutex<BodyCache>,
-    reads: Rounds<Result<LogIndex, LogError>>,
+    reads: Rounds<Result<Reached, LogError>>,
     is_builder: bool,
     confirmations: parking_lot::Mutex<confirmed::Confirmations>,
     pushed_status: tokio::sync::watch::Sender<Option<Status>>,
@@ -164,7 +165,14 @@ impl LogClient {
     /// Whoever keeps what it learns from this must also watch [`Self::other_history`].
     pub fn follow(&self, select: Select) -> Follower {
         self.report_round_trips();
-        Follower::start(self.clone(), select)
+        Follower::start(self.clone(), select, false)
+    }
+
+    /// For gateways: the same, but a frame or a seal comes as soon as a stream has chosen it. It then leaves the index
+    /// where it was, and a heartbeat later takes its place.
+    pub fn follow_ahead(&self, select: Select) -> Follower {
+        self.report_round_trips();
+        Follower::start(self.clone(), select, true)
     }
 
     /// For builders. Takes the epoch after `current`, or fails with [`Rejection::Fenced`] if that is no longer
@@ -188,7 +196,7 @@ impl LogClient {
         Appender::start(self.clone(), epoch, bytes)
     }
 
-    /// Linearizable.
+    /// Linearizable with the ledger, which a stream's items reach a moment after their receipts.
     pub async fn status(&self) -> Result<Status, LogError> {
         self.0.leader.call(&GetStatus, Duration::ZERO).await
     }
@@ -198,12 +206,12 @@ impl LogClient {
         self.0.pushed_status.subscribe()
     }
 
-    /// A [`Select::Frames`] follower that has reached this index has seen everything, bar heartbeats, that was
-    /// committed before this call. Concurrent callers share one round trip.
-    pub async fn committed(&self) -> Result<LogIndex, LogError> {
+    /// A [`Select::Frames`] follower that has come this far has seen everything, bar heartbeats, that was committed or
+    /// had a receipt before this call. Concurrent callers share one round trip.
+    pub async fn committed(&self) -> Result<Reached, LogError> {
         let round = self.0.reads.join(|| {
             let log = self.clone();
-            async move { log.status().await.map(|status| status.index) }
+            async move { log.0.leader.call(&GetCommitted, Duration::ZERO).await }
         });
         let answer = tokio::time::timeout(leader::GIVE_UP_AFTER, round).await;
         answer.ok().flatten().unwrap_or(Err(LogError::Unavailable))

@@ -46,7 +46,7 @@ impl<'a> Notices<'a> {
     /// Waits for as long as no voter serves.
     pub async fn next(&mut self) -> Result<(Vec<(LogIndex, Notice)>, Option<Lead>), Gap> {
         let leader = &self.log.0.leader;
-        *leader.seen.lock() = Some(self.request.after);
+        leader.seen.lock().0 = Some(self.request.after);
         loop {
             let mut stream = self.stream.take().unwrap_or_else(|| self.choose());
             if let Some(News { notices, through, lead, status }) =

@@ -5,13 +5,13 @@
 
 use super::{LogClient, stores::Store};
 use crate::{
-    messages::{PutBody, PutShare},
+    messages::{Offer, PutBody, PutShare},
     shares::Share,
 };
 use bytes::Bytes;
 use flotilla_probe::{Step, step};
-use flotilla_protocol::{FrameHash, Origins};
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use flotilla_protocol::FrameHash;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// A smaller body goes whole to each voter, which saves a hop and four fifths of the calls.
 pub(super) const SMALLEST_CODED: usize = 12 << 10;
@@ -22,7 +22,7 @@ pub(super) fn spread(
     log: &LogClient,
     frame: FrameHash,
     packed: &Bytes,
-    origins: &Arc<Origins>,
+    offer: &Offer,
     turn: usize,
     is_coded: bool,
 ) {
@@ -45,9 +45,10 @@ pub(super) fn spread(
         let peers = voters.iter().filter(|other| needed > 1 && other.id != voter.id);
         let request = PutShare {
             share,
+            offer: offer.clone(),
             relay_to: peers.chain(mirrors.iter().filter(|_| serves_others)).map(|store| store.id).collect(),
             is_for_followers: serves_others,
-            origins: (rank < CUTTERS).then(|| origins.clone()),
+            cuts: rank < CUTTERS,
         };
         tokio::spawn(voter.put(request, bytes));
     }

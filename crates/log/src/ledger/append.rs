@@ -3,7 +3,7 @@
 use super::{Applied, Effects, FrameRef, Item, Ledger, Notice, Outcome, Rejection, Sealed, StoreId};
 use flotilla_probe::{Bug, is_planted};
 use flotilla_protocol::{
-    Epoch, Event, ExtendError, FrameHeader, Lease, Origins, Places, Position, Seal, Sealing,
+    Epoch, Event, ExtendError, FrameHeader, Lease, Origins, Places, Position, Seal, Sealing, Tip,
 };
 use std::sync::Arc;
 
@@ -54,11 +54,24 @@ impl Ledger {
         }
         let mut accepted = 0;
         let stopped = items.into_iter().find_map(|item| self.add(item, out).map(|()| accepted += 1).err());
-        Ok(Applied::Appended { accepted, stopped, has_room: self.has_room() })
+        Ok(Applied::Appended { accepted, stopped, has_room: self.has_room(&self.tip) })
     }
 
-    fn has_room(&self) -> bool {
-        self.sealed_slot() - self.finalized < self.params.max_unfinal_slots
+    fn has_room(&self, tip: &Tip) -> bool {
+        tip.env().slot - 1 - self.finalized < self.params.max_unfinal_slots
+    }
+
+    /// `tip` may be ahead of the ledger's.
+    pub(super) fn check_frame(&self, tip: &Tip, header: &FrameHeader) -> Result<(), Rejection> {
+        if header.epoch != self.lease.epoch && !is_planted(Bug::NoFencing) {
+            return Err(Rejection::Invalid("the frame names another epoch".into()));
+        }
+        if tip.gas_used().saturating_add(header.gas_used())
+            > self.params.settings_in(tip.env()).slot_gas_limit
+        {
+            return Err(Rejection::GasLimit);
+        }
+        self.has_room(tip).then_some(()).ok_or(Rejection::WindowFull)
     }
 
     fn add(&mut self, item: Item, out: &mut Effects) -> Result<(), Rejection> {
@@ -90,15 +103,20 @@ impl Ledger {
     }
 
     /// It takes rules that this release does not know, because voters of all releases must reach the same state.
-    pub(super) fn seal(&mut self, seal: Seal, out: &mut Effects) -> Result<(), Rejection> {
+    pub(super) fn check_seal(&self, tip: &Tip, seal: &Seal) -> Result<(), Rejection> {
         // A restored slot may have its roots before it is verified again.
         let named = seal.sealing.verified;
         if named > self.verified && self.listing(named).is_none_or(|listing| listing.info.roots.is_none()) {
             return Err(Rejection::Invalid(format!("the seal names slot {named}, which is not verified")));
         }
-        if seal.settings.is_some_and(|settings| !self.has_chosen(settings)) {
+        if seal.settings.is_some_and(|settings| !self.has_chosen(tip, settings)) {
             return Err(Rejection::Invalid("the seal has settings that the operator did not choose".into()));
         }
+        Ok(())
+    }
+
+    pub(super) fn seal(&mut self, seal: Seal, out: &mut Effects) -> Result<(), Rejection> {
+        self.check_seal(&self.tip, &seal)?;
         let record = Arc::new(self.tip.apply_seal(seal));
         self.sealed.push_back(Sealed::new(record.clone(), std::mem::take(&mut self.open_frames)));
         self.work_version += 1;
@@ -129,9 +147,6 @@ impl Ledger {
         origins: Option<Arc<Origins>>,
         out: &mut Effects,
     ) -> Result<(), Rejection> {
-        if header.epoch != self.lease.epoch && !is_planted(Bug::NoFencing) {
-            return Err(Rejection::Invalid("the frame names another epoch".into()));
-        }
         let are_wrong = |holders: &Vec<StoreId>| {
             !(1..=MOST_HOLDERS).contains(&holders.len())
                 || holders.iter().any(|&id| usize::from(id) >= self.stores.len())
@@ -142,14 +157,7 @@ impl Ledger {
         if !ahead.iter().flat_map(|places| [places.start, places.end]).is_sorted() {
             return Err(Rejection::Invalid("the frame's places in the redo are not ascending".into()));
         }
-        if self.tip.gas_used().saturating_add(header.gas_used())
-            > self.params.settings_in(self.tip.env()).slot_gas_limit
-        {
-            return Err(Rejection::GasLimit);
-        }
-        if !self.has_room() {
-            return Err(Rejection::WindowFull);
-        }
+        self.check_frame(&self.tip, header)?;
         self.tip.extend(header).map_err(Rejection::Extend)?;
         let frame = FrameRef::new(self.tip.position().previous, header, holders.unwrap_or_default());
         self.recovery.note_frame(frame.slot, header.redo_cursor);

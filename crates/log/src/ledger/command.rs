@@ -1,6 +1,6 @@
 //! What Raft orders, and what comes of it.
 
-use super::{Clearings, FrameRef, StoreAddress, StoreId};
+use super::{Clearings, FrameRef, StoreAddress, StoreId, StreamCommand};
 use alloy_primitives::{B256, Bytes};
 use flotilla_protocol::{
     Branch, Epoch, ExtendError, FrameHash, FrameHeader, Lease, Origins, OriginsV5, Placement, Places,
@@ -79,13 +79,20 @@ pub enum Command {
     },
     /// Replaces the priority calls of the version before, and any settings with them.
     Prioritise(flotilla_protocol::Priorities, Option<flotilla_protocol::Settings>),
+    Stream(StreamCommand),
 }
 
 impl Command {
     /// Those that it appends.
+    pub fn items(&self) -> &[Item] {
+        match self {
+            Self::Append { items, .. } | Self::Stream(StreamCommand::Take { items, .. }) => items,
+            _ => &[],
+        }
+    }
+
     pub fn frames(&self) -> impl Iterator<Item = &FrameHeader> {
-        let items = if let Self::Append { items, .. } = self { &items[..] } else { &[] };
-        items.iter().filter_map(Item::header)
+        self.items().iter().filter_map(Item::header)
     }
 
     /// Keeps Raft's entries small. Checked before a command is proposed.
@@ -207,6 +214,9 @@ pub enum Rejection {
     Lacks(Vec<FrameHash>),
     #[error("too few of the log's voters have room for a frame")]
     DisksFull,
+    /// The command may be repeated.
+    #[error("a stream has just opened or closed")]
+    OtherStream,
 }
 
 /// An [`Event`](flotilla_protocol::Event) as log nodes know it: without a frame's body.

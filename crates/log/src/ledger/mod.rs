@@ -17,6 +17,7 @@ mod restore;
 mod review;
 mod settings;
 mod snapshot;
+mod stream;
 mod time;
 
 pub use branches::FinalBranches;
@@ -29,6 +30,7 @@ pub use reorg::Abandoned;
 pub use restore::RESTORE_STRIDE;
 pub use restore::restored_through;
 pub use review::Unverified;
+pub use stream::{StreamCommand, Streamed};
 pub use time::{MAX_TIME_GAP, TimeJump};
 
 use flotilla_net::Revocations;
@@ -178,6 +180,9 @@ pub struct Ledger {
     roster: Option<flotilla_net::Entries>,
     #[serde(default, skip_serializing_if = "Priorities::are_unset")]
     priorities: Arc<Priorities>,
+    /// None is opened before rules 6.
+    #[serde(default, skip_serializing_if = "flotilla_commit::Register::is_unused")]
+    streams: flotilla_commit::Register,
 }
 
 impl Ledger {
@@ -208,10 +213,14 @@ impl Ledger {
             priorities: Arc::default(),
             members: Members::default(),
             roster: None,
+            streams: Default::default(),
         }
     }
 
     pub fn apply(&mut self, Proposal { author, command }: Proposal, out: &mut Effects) -> Outcome {
+        if self.stream_bars(&author, &command) {
+            return Err(Rejection::OtherStream);
+        }
         let outcome = match command {
             Command::TakeEpoch { current, nonce } => self.take_epoch(author, current, nonce, out),
             Command::Append { epoch, items } => self.append(&author, epoch, items, out),
@@ -231,6 +240,7 @@ impl Ledger {
             Command::Configure(settings) => self.configure(settings, out),
             Command::Prioritise(priorities, settings) => self.prioritise(priorities, settings, out),
             Command::Cutover { salt } => self.cut_over(salt, out),
+            Command::Stream(command) => self.apply_stream(&author, command, out),
         };
         self.advance_verified(out);
         self.advance_final(out);

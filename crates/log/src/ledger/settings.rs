@@ -60,9 +60,9 @@ impl Ledger {
     }
 
     /// So a builder cannot choose a fee or its recipient.
-    pub(super) fn has_chosen(&self, settings: Settings) -> bool {
+    pub(super) fn has_chosen(&self, tip: &flotilla_protocol::Tip, settings: Settings) -> bool {
         self.settings.contains(&settings)
-            || self.tip.env().settings == Some(settings)
+            || tip.env().settings == Some(settings)
             || self.recovery.settings().any(|redone| redone == settings)
     }
 

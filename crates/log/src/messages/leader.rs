@@ -6,9 +6,9 @@ use flotilla_protocol::{Branch, Epoch, Position, Slot, request};
 use serde::{Deserialize, Serialize};
 
 /// Answered as soon as the node leads, or after [`super::IDLE_POLL`] with those that may.
-/// It says how far the caller has followed the log.
-#[derive(Serialize, Deserialize)]
-pub struct AwaitLead(pub Option<Cursor>);
+/// It says how far the caller has followed the log, and how far it knows a stream to have chosen.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct AwaitLead(pub Option<Cursor>, pub flotilla_commit::Place);
 request!(AwaitLead, "log.await_lead", Result<LogNodes, Vec<StoreAddress>>);
 
 #[derive(Serialize, Deserialize)]

@@ -11,6 +11,7 @@ mod members;
 mod nodes;
 mod reach;
 mod shares;
+mod stream;
 mod upkeep;
 mod work;
 
@@ -25,6 +26,7 @@ pub use members::*;
 pub use nodes::*;
 pub use reach::*;
 pub use shares::*;
+pub use stream::*;
 pub use upkeep::*;
 pub use work::*;
 

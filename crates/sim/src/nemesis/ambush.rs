@@ -23,9 +23,9 @@ const SOME_FRAMES: Duration = Duration::from_millis(400);
 const SLOW_SYNC: Duration = Duration::from_millis(100);
 const FLAPS: usize = 12;
 
-const MOMENTS: [Moment; 7] = {
+const MOMENTS: [Moment; 8] = {
     use Moment::*;
-    [Built, LoneBody, Proposing, LoneEntry, Receipt, Takeover, ChangeOfVoters]
+    [Built, LoneBody, LoneRecord, Proposing, LoneEntry, Receipt, Takeover, ChangeOfVoters]
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,13 +46,16 @@ enum Strike {
     LateFrame,
     /// The builder reaches only the leader, so shares are too few. Then the leader may lose power, with the only body.
     LostShares,
+    /// The builder reaches every voter but the leader, so receipts run ahead of the ledger. Then it loses power, and so
+    /// may the voters that have the newest frame.
+    LostProposals,
     /// A gateway hears of a commit long after a reorg has revoked it.
     LateReceipt,
     /// The builder's connections to gateways or to log nodes break again and again, and lose what one side had sent.
     Flap,
 }
 
-const STRIKES: [Strike; 10] = {
+const STRIKES: [Strike; 11] = {
     use Strike::*;
     [
         QuorumPowerCut,
@@ -63,6 +66,7 @@ const STRIKES: [Strike; 10] = {
         FailedSync,
         LateFrame,
         LostShares,
+        LostProposals,
         LateReceipt,
         Flap,
     ]
@@ -87,7 +91,7 @@ impl<'a> Nemesis<'a> {
             let strike = if loses_two { Strike::LostDisks } else { pick(&mut random, &STRIKES) };
             let moment = match strike {
                 Strike::LateFrame => Moment::LoneBody,
-                Strike::LostShares | Strike::LateReceipt => Moment::Built,
+                Strike::LostShares | Strike::LostProposals | Strike::LateReceipt => Moment::Built,
                 Strike::Election if random.random_bool(0.5) => Moment::Proposing,
                 _ if !self.world.has_fixed_voters && random.random_bool(0.5) => Moment::ChangeOfVoters,
                 _ if random.random_bool(0.3) => Moment::Receipt,
@@ -131,6 +135,7 @@ impl<'a> Nemesis<'a> {
             Strike::LateFrame => scene.delay_frame().await,
             Strike::Flap => scene.flap().await,
             Strike::LostShares => scene.lose_shares().await,
+            Strike::LostProposals => scene.lose_proposals().await,
             Strike::LateReceipt => scene.delay_receipt(turn).await,
         };
         if has_struck? {
@@ -158,8 +163,8 @@ pub(super) struct Scene<'n, 'a> {
 
 impl<'a> Scene<'_, 'a> {
     async fn cut_quorum(&self) -> Result<bool> {
-        let has_it =
-            |it: &&Member| self.copies.body.contains(&it.host) || self.copies.entry.contains(&it.host);
+        let Copies { body, entry, record } = &self.copies;
+        let has_it = |it: &&Member| [body, entry, record].iter().any(|disks| disks.contains(&it.host));
         let builder = self.builder().filter(|_| self.nemesis.pick(&[true, false]));
         self.hit_all(Kind::PowerLoss, self.nemesis.with_role(Role::Log).filter(has_it).chain(builder)).await
     }
@@ -293,6 +298,33 @@ impl<'a> Scene<'_, 'a> {
             try_join(self.hit_all(Kind::PowerLoss, victim), heal).await.map(drop)
         };
         self.noted(Kind::Partition, builder, fault).await.map(|()| true)
+    }
+
+    async fn lose_proposals(&self) -> Result<bool> {
+        let nemesis = self.nemesis;
+        let leader =
+            nemesis.with_role(Role::Log).find(|it| self.parts.leader.as_ref() == Some(&it.spec.name));
+        let (Some(&builder), Some(leader)) = (self.unbroken(self.builder()).first(), leader) else {
+            return Ok(false);
+        };
+        let (way, mut has_struck) = ([(builder.host, leader.host)], false);
+        let fault = async {
+            os::set_cut(&way, true);
+            sleep(SLOW_SYNC).await;
+            let seen = oracle::wait_for(Moment::Receipt, SLOW_SYNC).await;
+            has_struck = seen.is_some();
+            let holders = seen.map(|seen| seen.copies.record).filter(|_| nemesis.pick(&[true, false]));
+            let voters = nemesis
+                .with_role(Role::Log)
+                .filter(|it| holders.iter().flatten().any(|host| *host == it.host));
+            let ended = try_join(nemesis.hit(Kind::PowerLoss, builder, self.lasting), async {
+                os::set_cut(&way, false);
+                self.hit_all(Kind::PowerLoss, voters).await
+            });
+            ended.await.map(drop)
+        };
+        self.noted(Kind::PowerLoss, builder, fault).await?;
+        Ok(has_struck)
     }
 
     async fn delay_receipt(&self, turn: u64) -> Result<bool> {

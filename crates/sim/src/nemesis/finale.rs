@@ -54,7 +54,13 @@ impl Nemesis<'_> {
         let images = self.world.members.iter().map(|member| member.host.take_image());
         let images = images.collect::<Result<Vec<_>, _>>()?;
         sleep(if finale == Finale::Backups { BACKUPS_AGE } else { self.short_while() }).await;
-        let moment = self.pick(&[Moment::LoneBody, Moment::LoneEntry, Moment::Receipt, Moment::Receipt]);
+        let moment = self.pick(&[
+            Moment::LoneBody,
+            Moment::LoneRecord,
+            Moment::LoneEntry,
+            Moment::Receipt,
+            Moment::Receipt,
+        ]);
         let parts = self.parts().await;
         let Some(Sighting { copies, .. }) = oracle::wait_for(moment, BACKUPS_AGE).await else {
             return Ok(());

@@ -2,7 +2,7 @@
 
 use super::{super::os::Host, names};
 use flotilla_protocol::{Epoch, codec};
-use memchr::memmem::find;
+use memchr::memmem::{find, find_iter};
 use std::{collections::BTreeSet, fmt, path::Path};
 
 /// What one sync added to a disk.
@@ -31,11 +31,12 @@ pub struct Frame {
     parts: Vec<u8>,
 }
 
-/// The disks that have synced a frame's body, and the entry that gives its place.
+/// The disks that have synced a frame's body, and the entry or the stream's record that gives its place.
 #[derive(Default)]
 pub struct Copies {
     pub body: BTreeSet<Host>,
     pub entry: BTreeSet<Host>,
+    pub record: BTreeSet<Host>,
 }
 
 impl Frame {
@@ -53,18 +54,26 @@ impl Frame {
         }
     }
 
-    /// Whether this sync has its entry.
+    /// Whether this sync has its entry in Raft.
     pub fn is_ordered_by(&self, sync: &Synced) -> bool {
-        sync.orders && find(&sync.bytes, &self.header).is_some()
+        self.mentions(sync).any(|is_record| !is_record)
+    }
+
+    /// Says of each whether it is a stream's record, which has the builder's name and one tag just before the header.
+    fn mentions(&self, sync: &Synced) -> impl Iterator<Item = bool> {
+        let bytes = if sync.orders { &sync.bytes[..] } else { &[] };
+        find_iter(bytes, &self.header).map(|at| bytes[at.saturating_sub(10)..].starts_with(b"builder-"))
     }
 
     pub fn copies(&self, synced: &[Synced]) -> Copies {
         let mut copies = Copies::default();
-        for Synced { host, orders, bytes } in synced.iter().skip(self.syncs) {
-            let hosts = if *orders { &mut copies.entry } else { &mut copies.body };
+        for sync @ Synced { host, orders, bytes } in synced.iter().skip(self.syncs) {
+            for is_record in self.mentions(sync) {
+                if is_record { &mut copies.record } else { &mut copies.entry }.insert(*host);
+            }
             let has = |needle| find(bytes, needle).is_some();
-            if !hosts.contains(host) && has(&self.header) && (*orders || has(&self.parts)) {
-                hosts.insert(*host);
+            if !orders && !copies.body.contains(host) && has(&self.header) && has(&self.parts) {
+                copies.body.insert(*host);
             }
         }
         copies
@@ -72,14 +81,25 @@ impl Frame {
 }
 
 impl Copies {
-    /// Whether most of these voters have both. Then it outlasts any minority of them, and any zone that leaves a majority.
+    /// Whether most of these voters have the body and the entry, or else the body and the record. Then it outlasts any
+    /// minority of them, and any zone that leaves a majority.
     pub fn suit(&self, voters: &BTreeSet<Host>) -> bool {
-        2 * self.entry.intersection(&self.body).filter(|host| voters.contains(host)).count() > voters.len()
+        self.is_on_most(&self.entry, voters) || self.is_on_most(&self.record, voters)
+    }
+
+    /// Whether most of these voters are among those `ordering` disks, and have the body.
+    pub fn is_on_most(&self, ordering: &BTreeSet<Host>, voters: &BTreeSet<Host>) -> bool {
+        2 * ordering.intersection(&self.body).filter(|host| voters.contains(host)).count() > voters.len()
+    }
+
+    pub fn is_ordered(&self) -> bool {
+        !self.entry.is_empty() || !self.record.is_empty()
     }
 }
 
 impl fmt::Display for Copies {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Its body is synced on {}, and its entry on {}", names(&self.body), names(&self.entry))
+        let [body, entry, record] = [&self.body, &self.entry, &self.record].map(names);
+        write!(f, "Its body is synced on {body}, its entry on {entry}, and its record on {record}")
     }
 }

@@ -96,12 +96,13 @@ impl Keeper {
     async fn watch_own_state(&self, [disk, vote, copies]: [Condition; 3]) -> Infallible {
         let (mut refill, mut audited) = (self.refill.subscribe(), self.audited.subscribe());
         let (mut belief, mut hangs) = (self.voter.trust.watch(), self.hangs.watch());
-        let mut duties = self.duties.subscribe();
+        let (mut duties, mut impasse) = (self.duties.subscribe(), self.voter.streams.impasse());
         loop {
             let (stage, reached) = (*refill.borrow_and_update(), *audited.borrow_and_update());
             let room = if self.shelves.store.has_room() { "" } else { ", and its disk is nearly full" };
             disk.check(!self.hangs.any(), "its disk hangs");
-            vote.set(belief.borrow_and_update().hindrance().filter(|_| self.votes()));
+            let stuck = impasse.borrow_and_update().as_ref().map(ToString::to_string);
+            vote.set(belief.borrow_and_update().hindrance().or(stuck).filter(|_| self.votes()));
             match stage {
                 Refill::Unknown => copies.fail("it has not heard from the log's leader"),
                 Refill::Unfinal { frames } => copies.fail(&format!("it lacks {frames} recent frames{room}")),
@@ -121,6 +122,7 @@ impl Keeper {
                 _ = refill.changed() => {}
                 _ = audited.changed() => {}
                 _ = hangs.changed() => {}
+                _ = impasse.changed() => {}
             }
         }
     }

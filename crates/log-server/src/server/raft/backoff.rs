@@ -27,7 +27,7 @@ const HEIRS_ROUND: Duration = Duration::from_secs(1);
 pub(in crate::server) struct Succession(Mutex<Option<(u64, Instant)>>);
 
 impl Succession {
-    pub(super) async fn hand_over(&self, raft: &Raft, heir: u64) {
+    pub async fn hand_over(&self, raft: &Raft, heir: u64) {
         self.begin(raft.metrics().borrow_watched().current_term);
         _ = raft.trigger().transfer_leader(heir).await;
     }

@@ -12,7 +12,7 @@ use crate::server::store::Need;
 use bytes::Bytes;
 use flotilla_log::{
     client::{ask_for_body, crossing_time, patience},
-    ledger::{Command, Item, Proposal},
+    ledger::Item,
 };
 use flotilla_net::Peer;
 use flotilla_probe::{Bug, Step, is_planted, step};
@@ -37,7 +37,7 @@ request!(Supply, "raft.body", Option<()>);
 /// Without those of releases before 0.6.0, which synced a body on enough nodes before they proposed its frame.
 pub(super) fn frames_of(entry: &Entry) -> impl Iterator<Item = &FrameHeader> {
     let items = match &entry.payload {
-        EntryPayload::Normal(Proposal { command: Command::Append { items, .. }, .. }) => &items[..],
+        EntryPayload::Normal(proposal) => proposal.command.items(),
         _ => &[],
     };
     items.iter().filter(|item| matches!(item, Item::SentFrame { .. })).filter_map(Item::header)

@@ -14,6 +14,7 @@ use super::{
     incarnation::Known,
     standing::{Boot, LeaderId},
 };
+use flotilla_commit::{Place, StreamId};
 use flotilla_log::ledger::Clearings;
 use flotilla_protocol::request;
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ pub(super) struct Farewell {
     pub boot: Boot,
     /// Both are on its disk.
     pub standing: (Vote, Option<LogId>),
+    /// So is what it has [accepted](flotilla_commit::Store::reach) in streams.
+    pub tail: (StreamId, Place),
     /// The entry that set the voters, of which it and the keepers are a quorum.
     pub members: Option<LogId>,
     pub cleared: Clearings,
@@ -110,6 +113,7 @@ mod tests {
         let farewell = Farewell {
             boot: 1,
             standing: (Vote::new(0, 0), None),
+            tail: Default::default(),
             members: None,
             cleared: [].into(),
             keepers: vec![],

@@ -34,7 +34,7 @@ pub(super) use mandate::Mandate;
 pub(super) use network::{Voters, routes};
 pub(super) use rejoin::Rejoin;
 pub(super) use tally::spread_tallies;
-pub(super) use wal::{Replay, Wal, is_empty};
+pub(super) use wal::{Replay, Tail, Wal, is_empty};
 
 use super::{Error, Tuning};
 use flotilla_log::ledger::{Outcome, Proposal};

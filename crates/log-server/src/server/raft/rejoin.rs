@@ -276,9 +276,14 @@ impl Rejoin {
         self.prepared.get().is_some_and(|at| at.elapsed() >= LEAD_EXPIRY) && log >= *self.floor.lock()
     }
 
-    /// Gives this node's id, once it is a member and Raft may start.
-    pub async fn prepare(&self) -> Result<u64, Error> {
+    /// Gives this node's id, once it is a member and Raft may start, and what its disk shows for its tail in a stream.
+    pub async fn prepare(&self) -> Result<(u64, Evidence), Error> {
         let (id, survey) = self.survey(true).await?;
+        let evidence = match &survey.farewell {
+            Some(farewell) if farewell.tail <= self.wal.tail().store.reach() => Evidence::Proven,
+            Some(_) => Evidence::Suspect,
+            None => self.custody.evidence(),
+        };
         survey.cleared().for_each(|cleared| self.trust.clear(cleared));
         self.doubt_unless_sure(&survey).await;
         *self.floor.lock() = survey.floor();
@@ -292,7 +297,7 @@ impl Rejoin {
             self.extend_log(&survey).await?;
         }
         self.prepared.get_or_init(Instant::now);
-        Ok(id)
+        Ok((id, evidence))
     }
 
     /// Makes this process its voter's newest. Its disk then looks unbroken, so what is known against it is stored first.
@@ -302,10 +307,12 @@ impl Rejoin {
         self.keep_warnings(None).await
     }
 
-    /// Stops Raft, and leaves a [farewell](super::farewell) with the first peers to answer. `None` if too few do.
+    /// Stops Raft, and leaves a [farewell](super::farewell) with the first peers to answer. `None` if too few do. Its
+    /// acceptor must have stopped.
     pub async fn leave(&self, raft: &Raft) -> Option<()> {
         raft.shutdown().await.ok()?;
         let (standing, members) = (self.wal.standing(), self.wal.configuration());
+        let tail = self.wal.tail().store.reach();
         // This syncs every earlier write too.
         self.wal.clone().save_vote(&standing.0).await.ok()?;
         self.has_left.store(true, SeqCst);
@@ -325,8 +332,14 @@ impl Rejoin {
             return None;
         }
         let keepers = peers.iter().map(|(peer, _)| peer.name().into()).collect();
-        let farewell =
-            &Farewell { boot: self.boot, standing, members: members.since, cleared: belief.cleared, keepers };
+        let farewell = &Farewell {
+            boot: self.boot,
+            standing,
+            tail,
+            members: members.since,
+            cleared: belief.cleared,
+            keepers,
+        };
         let tell = |(peer, ticket): (Peer, u64)| async move {
             let leave = Leave { farewell: farewell.clone(), ticket, warnings: warnings.clone() };
             peer.call(&leave, ASK_TIMEOUT).await == Ok(true)

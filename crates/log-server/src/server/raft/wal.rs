@@ -3,6 +3,8 @@
 //! Each snapshot is written as a checkpoint of the whole state at the start of a new segment. Once that is
 //! synced, older segments are deleted. Recovery starts at the last checkpoint.
 //!
+//! A stream's records are here too, so that the disk's [custody](super::Custody) covers them.
+//!
 //! Raft can read an entry at once, but it goes to the disk only after its frames' [bodies](super::bodies).
 
 use super::{
@@ -18,9 +20,10 @@ use crate::{
 };
 use alloy_primitives::B256;
 use bytes::Bytes;
-use flotilla_log::ledger::{Command, Ledger, Listing, Proposal, StoreAddress, join};
+use flotilla_commit::{Ledger as _, Record};
+use flotilla_log::ledger::{Command, Ledger, Listing, Proposal, StoreAddress, Streamed, join};
 use flotilla_probe::{Bug, is_planted};
-use flotilla_protocol::{Slot, codec};
+use flotilla_protocol::{FrameHash, Slot, codec};
 use futures::{
     FutureExt,
     future::{BoxFuture, join_all},
@@ -46,8 +49,18 @@ enum Change {
     Checkpoint(Box<State>),
     Notes(Notes),
     /// These two end with how far the log was known to be committed.
-    NotedCheckpoint(Box<State>, Notes, Option<LogId>),
+    NotedCheckpoint(Box<State>, Notes, Tail, Option<LogId>),
     NotedAppend(Vec<Entry>, Option<LogId>),
+    /// With a frame that the voter has lately acknowledged.
+    Stream(Record<Streamed>, Option<(Slot, FrameHash)>),
+}
+
+/// What follows from the records of streams.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(in crate::server) struct Tail {
+    pub store: flotilla_commit::Store<Streamed>,
+    /// A recent frame whose body was synced. It shows whether the disk has lost bodies since.
+    pub acknowledged: Option<(Slot, FrameHash)>,
 }
 
 /// What a voter keeps beside Raft's own state.
@@ -76,6 +89,8 @@ struct State {
     notes: Notes,
     #[serde(skip)]
     committed: Option<LogId>,
+    #[serde(skip)]
+    tail: Tail,
 }
 
 /// Every voter starts from the same snapshot, so a cluster needs no step to initialise it. A restored one comes after
@@ -104,8 +119,8 @@ impl State {
     fn first(ledger: &Ledger) -> Self {
         let Snapshot { meta, snapshot } = first_snapshot(ledger);
         let (vote, purged) = (Vote::new(ledger.first_term(), 0), meta.last_log_id);
-        let (entries, stores, notes) = Default::default();
-        Self { vote, snapshot: (meta, snapshot), purged, entries, stores, notes, committed: None }
+        let (entries, stores, notes, tail) = Default::default();
+        Self { vote, snapshot: (meta, snapshot), purged, entries, stores, notes, committed: None, tail }
     }
 
     fn apply(&mut self, change: Change) {
@@ -117,7 +132,13 @@ impl State {
             Change::Truncate(index) => drop(self.entries.split_off(&index)),
             Change::Checkpoint(state) => *self = *state,
             Change::Notes(notes) => self.notes = notes,
-            Change::NotedCheckpoint(state, notes, committed) => *self = Self { notes, committed, ..*state },
+            Change::NotedCheckpoint(state, notes, tail, committed) => {
+                *self = Self { notes, committed, tail, ..*state }
+            }
+            Change::Stream(record, acknowledged) => {
+                self.tail.store.apply(record);
+                self.tail.acknowledged = acknowledged.or(self.tail.acknowledged);
+            }
             Change::NotedAppend(entries, committed) => {
                 self.committed = self.committed.max(committed);
                 self.apply(Change::Append(entries));
@@ -131,7 +152,7 @@ impl State {
         later.map(|(_, entry)| entry).filter(move |entry| Some(entry.log_id) > covered)
     }
 
-    /// The state with nothing that the snapshot covers.
+    /// The state with nothing that the snapshot covers, and no tail.
     fn compacted(&self) -> Self {
         let entries = self.after_snapshot().map(|entry| (entry.log_id.index, entry.clone())).collect();
         let (snapshot, stores) = (self.snapshot.clone(), self.stores.clone());
@@ -143,6 +164,7 @@ impl State {
             stores,
             notes: self.notes.clone(),
             committed: self.committed,
+            tail: Tail::default(),
         }
     }
 
@@ -236,7 +258,7 @@ impl Wal {
         Self { bodies: Some(store), ..self }
     }
 
-    pub(super) fn bodies(&self) -> &Store {
+    pub fn bodies(&self) -> &Store {
         self.bodies.as_ref().expect("a running voter has a store")
     }
 
@@ -292,6 +314,20 @@ impl Wal {
     /// `act` gets the place of each record that is durable, before its writer hears of that.
     pub(super) fn after_each_sync(&self, act: impl Fn(Place) + Send + 'static) {
         self.syncs.lock().after_each = Some(Box::new(act));
+    }
+
+    pub fn tail(&self) -> Tail {
+        self.state.lock().tail.clone()
+    }
+
+    /// Queues the record, and gives a way to wait until it is synced.
+    pub async fn stream(
+        &self,
+        record: Record<Streamed>,
+        acknowledged: Option<(Slot, FrameHash)>,
+    ) -> io::Result<impl Future<Output = io::Result<Place>> + use<>> {
+        let (write, durable) = Write::new(Label::default(), Bytes::new());
+        self.change(Change::Stream(record, acknowledged), write.done).await.map(|()| durable)
     }
 
     pub(super) fn notes(&self) -> Notes {
@@ -362,16 +398,19 @@ impl Wal {
     /// Makes the snapshot durable, unless there is a newer one.
     pub(super) async fn checkpoint(&self, Snapshot { meta, snapshot }: Snapshot) -> io::Result<()> {
         *self.replay.lock() = None;
-        let stores = stores_of(&Ledger::decode(&snapshot).map_err(io::Error::other)?);
+        let ledger = Ledger::decode(&snapshot).map_err(io::Error::other)?;
+        let (stores, place) = (stores_of(&ledger), ledger.place());
         let turn = self.journal.reserve().await?;
         let durable = {
             let mut state = self.state.lock();
             if meta.last_log_id >= state.snapshot.0.last_log_id {
                 (state.snapshot, state.stores) = ((meta, snapshot), stores);
             }
+            state.tail.store.trim(place);
             let checkpoint = codec::encode(&Change::NotedCheckpoint(
                 state.compacted().into(),
                 state.notes.clone(),
+                state.tail.clone(),
                 state.committed,
             ));
             let (write, durable) = Write::new(Label::default(), checkpoint.into());
@@ -496,6 +535,7 @@ mod tests {
             stores: Stores::default(),
             notes: Notes::default(),
             committed: None,
+            tail: Tail::default(),
             entries: [(7, entries[0].clone())].into(),
         };
         let changes = [

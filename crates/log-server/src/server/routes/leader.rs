@@ -2,7 +2,7 @@
 
 use super::Routes;
 use crate::server::{
-    Voter, reconfigure, seals,
+    Voter, reconfigure, seals, stream,
     trust::{branch_offset, unused_branch},
 };
 use flotilla_log::{
@@ -16,7 +16,8 @@ use tokio::time::timeout;
 
 pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
     Routes(router, voter)
-        .add(None, |voter, caller, AwaitLead(seen)| async move {
+        .add(None, |voter, caller, AwaitLead(seen, chosen)| async move {
+            voter.streams.hear_witness(&caller, chosen);
             seen.into_iter().for_each(|seen| voter.trust.hear(&caller.name, seen));
             _ = timeout(IDLE_POLL, voter.leading.subscribe().wait_for(|leading| *leading)).await;
             voter.log_nodes().map_err(|NotLeader| voter.rejoin.candidates())
@@ -33,7 +34,12 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
         })
         .add(None, |voter, _, GetStatus| async move {
             begin_history(&voter).await?;
+            stream::check_impasse(&voter)?;
             voter.read_confirmed(|ledger| ledger.status(voter.name().into())).await
+        })
+        .add(None, |voter, _, GetCommitted| async move {
+            begin_history(&voter).await?;
+            stream::committed(&voter).await
         })
         .0
 }
@@ -53,6 +59,7 @@ fn may_propose(caller: &Caller, command: &Command) -> bool {
         | Command::Branch { .. }
         | Command::Reopen(_)
         | Command::Cutover { .. }
+        | Command::Stream(_)
         | Command::Begin(_) => false,
     }
 }
@@ -91,10 +98,9 @@ pub(in crate::server) async fn propose(
         Command::Append { epoch, items } => items.last().map(|item| ItemPlace::of(*epoch, item)),
         _ => None,
     };
-    let write = |command| write(voter, &caller.name, command);
     match last {
-        Some(last) => voter.proposer.propose(voter, last, command, write).await,
-        None => write(command).await,
+        Some(last) => voter.proposer.propose(voter, &caller.name, last, command).await,
+        None => write(voter, &caller.name, command).await,
     }
 }
 
@@ -116,7 +122,24 @@ pub(super) async fn begin_history(voter: &Voter) -> Result<(), NotLeader> {
     Ok(())
 }
 
+/// Closes a stream that is in the way.
 pub(in crate::server) async fn write(
+    voter: &Voter,
+    author: &str,
+    command: Command,
+) -> Result<Outcome, NotLeader> {
+    let mut outcome = Err(Rejection::OtherStream);
+    if !voter.feed.read(|ledger| ledger.stream_bars(author, &command)) {
+        outcome = write_once(voter, author, command.clone()).await?;
+    }
+    while outcome == Err(Rejection::OtherStream) {
+        outcome = Box::pin(stream::close_for(voter, author, command.clone())).await?;
+    }
+    Ok(outcome)
+}
+
+/// It gives Raft the command at its first poll.
+pub(in crate::server) async fn write_once(
     voter: &Voter,
     author: &str,
     command: Command,

@@ -15,7 +15,7 @@ mod time;
 mod upkeep;
 mod work;
 
-pub(super) use leader::{propose, write};
+pub(super) use leader::{propose, write, write_once};
 
 use super::{Archive, Voter, ancestry::Ancestry, arrivals::Arrivals, pacer::Pacer, store::Store};
 use flotilla_log::{LogClient, shares::Assembler};
@@ -64,6 +64,7 @@ pub(super) struct Shelves {
     pub votes: AtomicBool,
     pub arrivals: Arrivals,
     pub extracts: super::extracts::Extracts,
+    pub voter: Arc<Voter>,
     pub assembler: Mutex<Assembler>,
     pub pacer: Pacer,
     /// For calling other log nodes.

@@ -15,6 +15,7 @@ pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> R
         .add_for_operator(|voter, Vouch| async move {
             if voter.rejoin.takes_part() {
                 voter.trust.vouch();
+                voter.streams.vouch();
             }
         })
         .0;

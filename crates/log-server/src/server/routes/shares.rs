@@ -2,7 +2,7 @@
 
 use super::{Routes, Shelves};
 use crate::server::store::Need;
-use flotilla_log::{messages::*, shares::Share};
+use flotilla_log::{ledger::Item, messages::*, shares::Share};
 use flotilla_net::{Caller, Router};
 use flotilla_protocol::cluster::Role;
 use std::sync::Arc;
@@ -11,7 +11,10 @@ use tokio::time::Instant;
 pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
     Routes(router, shelves.clone())
         .add(Some(Role::Builder), put)
-        .add(Some(Role::Log), |node, _, RelayShare(share)| async move { take(&node, share).await })
+        .add(Some(Role::Log), |node, _, RelayShare(share, echo)| async move {
+            echo.into_iter().for_each(|echo| node.voter.hear_echo(echo));
+            take(&node, share).await
+        })
         .add(Some(Role::Builder), |node, _, PutBody(packed)| async move {
             node.store.take_packed(packed, Need::Usual).await
         })
@@ -20,14 +23,20 @@ pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
 }
 
 async fn put(node: Arc<Shelves>, caller: Caller, request: PutShare) -> Result<(), StoreError> {
-    let PutShare { share, relay_to, is_for_followers, origins } = request;
+    let PutShare { share, offer, relay_to, is_for_followers, cuts } = request;
+    let origins = if let Item::SentFrame { origins, .. } = &offer.1 { Some(origins.clone()) } else { None };
+    let echo = node.voter.offer(&caller, offer);
+    // A whole body is not passed on to voters.
+    if let Some(echo) = echo.filter(|_| share.needed() == 1) {
+        node.voter.echo(echo);
+    }
     let mut sent = if is_for_followers { node.arrivals.pass_on(&caller.name, &share) } else { 0 };
     for store in node.log.0.stores.all().iter().filter(|it| relay_to.contains(&it.id) && it.takes_more()) {
-        tokio::spawn(store.put(RelayShare(share.clone()), share.bytes.len()));
+        tokio::spawn(store.put(RelayShare(share.clone(), echo), share.bytes.len()));
         sent += 1;
     }
     node.pacer.note_frames(sent * share.bytes.len());
-    if let Some(origins) = origins.filter(|_| node.extracts.are_wanted()) {
+    if let Some(origins) = origins.filter(|_| cuts && node.extracts.are_wanted()) {
         let (node, frame) = (node.clone(), share.frame);
         tokio::spawn(async move { node.extracts.push(&node.store, frame, origins).await });
     }

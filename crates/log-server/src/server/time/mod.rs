@@ -78,7 +78,7 @@ impl Timekeeper {
             .collect()
     }
 
-    fn running(&self) -> Option<NetworkTime> {
+    pub fn running(&self) -> Option<NetworkTime> {
         let Correction { count, median, .. } = self.last.lock().as_of(Instant::now());
         count.map(|now| NetworkTime::Running { now, clocks: median })
     }

@@ -1,0 +1,221 @@
+//! The leader stops a stream's members, has the ledger take the longest tail, and commits the close.
+//!
+//! It fails if too few members answer. The caller then begins again.
+
+use super::{
+    ASK_TIMEOUT, CanClose, GetItems, Items, Streams, open_stream, opening::Setback, peer, salvage::Salvage,
+    survey,
+};
+use crate::server::{Voter, routes::write_once, store::Need, trust::unused_branch};
+use flotilla_commit::{Finding, Ledger as _, Place, Stream, StreamId, Survey};
+use flotilla_log::{
+    client::ask_for_body,
+    ledger::{Clearings, Command, Ledger, Outcome, StreamCommand, Streamed},
+    messages::NotLeader,
+};
+use flotilla_net::{Caller, Peer};
+use flotilla_probe::{Bug, Step, is_planted, step};
+use flotilla_protocol::{FrameHeader, cluster::Role};
+use futures::{
+    StreamExt,
+    future::{OptionFuture, join, join_all},
+    stream,
+};
+use std::fmt;
+use tokio::{
+    sync::{MutexGuard, watch},
+    task::unconstrained,
+};
+
+const BODIES_AT_ONCE: usize = 8;
+
+/// Most members have answered, but receipts may be on other disks than theirs. The log serves nobody meanwhile.
+#[derive(Clone, PartialEq)]
+pub(in crate::server) struct Impasse {
+    stream: StreamId,
+    waits_for: String,
+    /// It lacks only answers, which another voter may get.
+    may_be_cut_off: bool,
+    is_vouched: bool,
+}
+
+impl fmt::Display for Impasse {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "it cannot know whether the log has the newest receipts, and waits for {}. \
+             If that is gone for good, run `flotilla vouch`",
+            self.waits_for
+        )
+    }
+}
+
+impl Streams {
+    pub fn impasse(&self) -> watch::Receiver<Option<Impasse>> {
+        self.impasse.subscribe()
+    }
+
+    /// It counts only for an impasse that the operator can have seen.
+    pub fn vouch(&self) {
+        self.impasse.send_modify(|impasse| impasse.iter_mut().for_each(|it| it.is_vouched = true));
+    }
+
+    pub fn hear_witness(&self, caller: &Caller, chosen: Place) {
+        if matches!(caller.role, Some(Role::Builder | Role::Gateway)) {
+            self.witnesses.lock().insert(caller.name.clone(), chosen);
+        }
+    }
+}
+
+pub(in crate::server) fn check_impasse(voter: &Voter) -> Result<(), NotLeader> {
+    let stuck = voter.streams.impasse.borrow().as_ref().map(|impasse| impasse.stream);
+    let is_stuck = stuck.is_some_and(|stream| voter.feed.read(|ledger| ledger.register().takes_from(stream)));
+    if is_stuck { Err(NotLeader) } else { Ok(()) }
+}
+
+/// In an impasse, gives the lead to a voter that reaches enough members, if there is one.
+pub(super) async fn find_heir(voter: &Voter) -> Option<()> {
+    voter.streams.impasse.borrow().as_ref().filter(|it| it.may_be_cut_off)?;
+    let request = &CanClose(open_stream(voter)?);
+    let ask = |id| async move {
+        let other = peer(voter, id).filter(|it| it.name() != voter.name())?;
+        other.call(request, 2 * ASK_TIMEOUT).await.ok()?.then_some(id)
+    };
+    let heir = join_all(request.0.members.keys().copied().map(ask)).await.into_iter().flatten().next()?;
+    voter.succession.hand_over(voter.leading_raft().ok()?, heir).await;
+    Some(())
+}
+
+/// In an impasse only the [regular check](super::keep_open) tries again, so that callers do not pile up in front of it.
+pub(super) async fn take_turn(voter: &Voter) -> Result<MutexGuard<'_, Option<Setback>>, NotLeader> {
+    check_impasse(voter)?;
+    let turn = voter.streams.turn.lock().await;
+    voter.lead(|_, _| ()).and(check_impasse(voter)).map(|()| turn)
+}
+
+/// Writes a command that an open stream bars. It shares its commit with the close.
+pub(in crate::server) async fn close_for(
+    voter: &Voter,
+    author: &str,
+    command: Command,
+) -> Result<Outcome, NotLeader> {
+    let _turn = take_turn(voter).await?;
+    let open = open_stream(voter).filter(|_| voter.feed.read(|ledger| ledger.stream_bars(author, &command)));
+    let close = OptionFuture::from(open.map(|open| drain(voter, open))).await.transpose()?;
+    let closing = OptionFuture::from(close.map(|close| write_once(voter, voter.name(), close)));
+    unconstrained(join(closing, write_once(voter, author, command))).await.1
+}
+
+/// The caller holds the turn.
+pub(super) async fn close(voter: &Voter) -> Result<(), NotLeader> {
+    let Some(open) = open_stream(voter) else { return Ok(()) };
+    write_once(voter, voter.name(), drain(voter, open).await?).await?.map(drop).or(Err(NotLeader))
+}
+
+/// Gives the command that closes the stream, once the ledger has all that it may have chosen.
+async fn drain(voter: &Voter, stream: Stream) -> Result<Command, NotLeader> {
+    // Any survey will do, so the next leaves out those that could not give their tail.
+    let mut failed = Vec::new();
+    loop {
+        voter.lead(|_, _| ())?;
+        let (Finding { mut end, mut holders }, cleared) = find_end(voter, stream.clone(), &failed).await?;
+        if is_planted(Bug::ClosedWithoutTail) {
+            end = Place::default();
+        }
+        // This voter's own tail needs no copying.
+        holders.sort_by_key(|id| peer(voter, *id).is_none_or(|holder| holder.name() != voter.name()));
+        for id in holders {
+            if take_tail(voter, stream.id, &peer(voter, id).ok_or(NotLeader)?, end).await? {
+                metrics::counter!("flotilla_log_closed_streams_total").increment(1);
+                return Ok(Command::Stream(StreamCommand::Close { stream: stream.id, end, cleared }));
+            }
+            failed.push(id);
+        }
+    }
+}
+
+/// Says whether the ledger has reached `end`, or the stream has closed.
+async fn take_tail(voter: &Voter, stream: StreamId, holder: &Peer, end: Place) -> Result<bool, NotLeader> {
+    while let Some(from) =
+        voter.feed.read(|ledger| ledger.register().takes_from(stream).then(|| ledger.place()))
+        && from < end
+    {
+        step(Step::Reached("a stream's tail was copied"));
+        if let Some(items) = fetch_items(voter, holder, stream, from).await {
+            let Streamed { epoch, author, .. } = items[0].clone();
+            let items = items.into_iter().map(|it| it.item).collect();
+            _ = write_once(voter, &author, Command::Stream(StreamCommand::Take { stream, epoch, items }))
+                .await?;
+        }
+        if voter.feed.read(Ledger::place) == from {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Also gives the doubts that the close settles. Those begin a branch if a receipt may be given up.
+async fn find_end(voter: &Voter, stream: Stream, failed: &[u64]) -> Result<(Finding, Clearings), NotLeader> {
+    let (id, (survey, finding)) = (stream.id, stop(voter, stream, failed).await);
+    let longest = finding.clone().or_else(|| survey.vouched_finding()).ok_or(NotLeader)?;
+    let mut cleared = voter.unsettled();
+    let reached = longest.end.max(voter.feed.read(Ledger::place));
+    let is_ahead = |seen: Place| seen.shares_run_with(reached) && seen > reached && !survey.is_proven();
+    let witness =
+        voter.streams.witnesses.lock().iter().find(|(_, it)| is_ahead(**it)).map(|(name, _)| name.clone());
+    let waits_for = match (&finding, witness) {
+        (None, _) => Some(
+            Vec::from_iter(survey.silent().filter_map(|id| Some(peer(voter, id)?.name().to_owned())))
+                .join(", "),
+        ),
+        (_, witness) => {
+            witness.map(|name| format!("the voters' disks that have a frame which {name} saw chosen"))
+        }
+    };
+    if let Some(waits_for) = waits_for.filter(|_| cleared.values().all(|branch| *branch == 0)) {
+        if !voter.streams.impasse.borrow().as_ref().is_some_and(|it| it.stream == id && it.is_vouched) {
+            step(Step::Reached("a stream could not close"));
+            let may_be_cut_off = failed.is_empty() && finding.is_none();
+            let impasse = Some(Impasse { stream: id, waits_for, may_be_cut_off, is_vouched: false });
+            if voter.streams.impasse.send_replace(impasse.clone()) != impasse {
+                tracing::warn!(reason = impasse.as_ref().map(ToString::to_string), "this voter waits");
+            }
+            return Err(NotLeader);
+        }
+        cleared.insert(rand::random(), unused_branch().max(reached.branch + 1));
+    }
+    Ok((longest, cleared))
+}
+
+/// Stops the members. If too few answer, it goes by what this voter has salvaged.
+pub(super) async fn stop(voter: &Voter, stream: Stream, failed: &[u64]) -> (Survey, Option<Finding>) {
+    let is_own = |id: &u64| peer(voter, *id).is_some_and(|it| it.name() == voter.name());
+    let own = stream.members.keys().copied().find(is_own).filter(|own| !failed.contains(own));
+    let survey = survey(voter, stream.clone(), true, failed).await;
+    match (survey.finding(), voter.streams.salvage.lock().as_ref().filter(|it| it.stream == stream).zip(own))
+    {
+        (None, Some((Salvage { survey, .. }, own))) => {
+            (survey.clone(), survey.finding().map(|it| Finding { holders: vec![own], ..it }))
+        }
+        (finding, _) => (survey, finding),
+    }
+}
+
+/// At least one, with their bodies in this voter's store.
+pub(super) async fn fetch_items(
+    voter: &Voter,
+    holder: &Peer,
+    stream: StreamId,
+    from: Place,
+) -> Option<Vec<Streamed>> {
+    let Items(items) = holder.call(&GetItems(stream, from), ASK_TIMEOUT).await.ok()?;
+    let (store, frames) = (voter.wal.bodies(), items.iter().filter_map(|it| it.item.header()));
+    let fetch = |hash| async move {
+        let Ok(Ok(Some(body))) = ask_for_body(holder, hash).await else { return false };
+        store.take(hash, body, Need::Quorum).await.is_ok()
+    };
+    let lacking = store.lacking(&Vec::from_iter(frames.map(FrameHeader::hash)));
+    let has_bodies =
+        stream::iter(lacking).map(fetch).buffer_unordered(BODIES_AT_ONCE).all(std::future::ready);
+    (has_bodies.await && !items.is_empty()).then_some(items)
+}

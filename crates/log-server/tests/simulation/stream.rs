@@ -1,0 +1,260 @@
+//! Receipts that are ahead of the ledger.
+
+use crate::{
+    bodies::{Builder, LARGE, SMALL, quiet},
+    cut,
+    dice::Dice,
+    disk::STAMP,
+    for_seeds,
+    network::Name,
+    rejoin::assert_waits,
+    seeds,
+    world::World,
+};
+use flotilla_log::{Follower, LogClient, Reached, Select};
+use flotilla_net::Caller;
+use flotilla_protocol::{Event, FrameHash, RedoSource};
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+struct Scene {
+    world: World,
+    builder: Builder,
+    /// The leader is first.
+    logs: Vec<Name>,
+    gateway: LogClient,
+    follower: Follower,
+    reached: Reached,
+}
+
+impl Scene {
+    /// With a stream open.
+    async fn new(dice: Dice, voters: usize) -> Self {
+        let (world, builder, logs) = quiet(dice, voters, 0).await;
+        let gateway = world.net.connect(Caller::node(world.cluster.node("gateway-0").unwrap()));
+        let gateway = LogClient::new(&gateway, world.cluster.clone());
+        let follower = gateway.follow_ahead(Select::Frames);
+        let mut scene = Self { world, builder, logs, gateway, follower, reached: Reached::default() };
+        scene.find(|event| matches!(event, Event::CaughtUp { .. }).then_some(())).await;
+        for _ in 0..20 {
+            scene.receipt(SMALL).await;
+            sleep(Duration::from_millis(25)).await;
+        }
+        scene
+    }
+
+    async fn find<T>(&mut self, pick: impl Fn(Event) -> Option<T>) -> T {
+        loop {
+            let (index, event) =
+                timeout(Duration::from_secs(5), self.follower.next()).await.expect("an event");
+            self.reached.pass(index, &event);
+            if let Some(found) = pick(event) {
+                return found;
+            }
+        }
+    }
+
+    async fn receipt(&mut self, bytes: usize) -> FrameHash {
+        self.builder.append(bytes).await;
+        self.find(|event| if let Event::Frame(frame) = event { Some(frame.header.hash()) } else { None })
+            .await
+    }
+
+    /// One that only the first `holders` after the leader have, and that the leader does not hear of.
+    async fn hidden_receipt(&mut self, holders: usize) -> FrameHash {
+        let logs = self.logs.clone();
+        cut(
+            &self.world,
+            |name| **name == *"builder-0",
+            |name| logs.contains(name) && !logs[1..=holders].contains(name),
+        );
+        let frame = self.receipt(SMALL).await;
+        assert_eq!(self.gateway.locate(frame).await, Ok(None));
+        self.world.net.crash(&"builder-0".into());
+        frame
+    }
+
+    async fn is_in_ledger(&self, frame: FrameHash) -> bool {
+        self.world.operator.locate(frame).await.unwrap().is_some()
+    }
+
+    fn standby(&self) -> LogClient {
+        let standby = self.world.net.connect(Caller::node(self.world.cluster.node("builder-1").unwrap()));
+        LogClient::new(&standby, self.world.cluster.clone())
+    }
+
+    /// Every voter loses power. `meanwhile` may change their disks, and says which start again.
+    fn cut_power(&mut self, meanwhile: impl Fn(&World, usize, &Name) -> bool) {
+        self.logs.iter().for_each(|name| self.world.cut_power(name));
+        self.world.calm();
+        for (place, name) in self.logs.iter().enumerate() {
+            if meanwhile(&self.world, place, name) {
+                self.world.start(name);
+            }
+        }
+    }
+
+    /// Waits for a voter to give this reason, and then for the vouch to begin a new branch.
+    async fn assert_needs_vouch(&self, why: &str) {
+        sleep(Duration::from_secs(10)).await;
+        let gives =
+            |name: &&Name| self.world.ready[*name].reason().is_some_and(|it| it.contains("newest receipts"));
+        let leader = self.logs.iter().find(gives).expect("a voter that waits");
+        assert_waits(&self.world, leader, why).await;
+        self.world.vouch(leader).await;
+        assert!(self.world.wait_for("a leader", |_| true).await.may_have_gone_back());
+    }
+}
+
+#[test]
+fn a_leader_that_stands_still_delays_no_frame_or_seal() {
+    for_seeds(seeds(0..12), async |dice| {
+        let mut scene = Scene::new(dice.clone(), dice.pick(&[3, 5])).await;
+        scene.world.net.weather.lock().paused.insert(scene.logs[0].clone());
+        // That is twice the builder's window.
+        for count in 0..128 {
+            let sent = Instant::now();
+            if count == 10 {
+                scene.builder.appender.seal(scene.builder.tip.plain_seal(0)).await.unwrap();
+                let record = scene.builder.tip.seal(0);
+                let sealed =
+                    |event| if let Event::Sealed { record, .. } = event { Some(record) } else { None };
+                assert_eq!(*scene.find(sealed).await, record);
+            } else {
+                scene.receipt(dice.pick(&[SMALL, LARGE])).await;
+            }
+            // Three hops at their slowest. A record may wait behind others' syncs, and behind the start of a segment.
+            let limit = Duration::from_millis(3 * 4 + 6 * 3);
+            assert!(sent.elapsed() <= limit, "item {count} took {:?}", sent.elapsed());
+        }
+        scene.builder.appender.flush().await.unwrap();
+    });
+}
+
+#[test]
+fn a_read_covers_a_receipt_that_the_ledger_lacks() {
+    for_seeds(seeds(0..12), async |dice| {
+        let voters = dice.pick(&[3, 5]);
+        let mut scene = Scene::new(dice, voters).await;
+        let frame = scene.hidden_receipt(voters / 2 + 1).await;
+        assert_eq!(scene.world.operator.committed().await.unwrap().place, scene.reached.place);
+        assert!(!scene.is_in_ledger(frame).await, "the read waited for the ledger");
+        sleep(Duration::from_secs(1)).await;
+        assert!(scene.is_in_ledger(frame).await, "the stream of a dead builder stayed open");
+    });
+}
+
+#[test]
+fn a_takeover_keeps_it_though_a_minority_that_has_it_is_dead() {
+    for_seeds(seeds(0..12), async |dice| {
+        let voters = dice.pick(&[3, 5]);
+        let mut scene = Scene::new(dice, voters).await;
+        let frame = scene.hidden_receipt(voters / 2 + 1).await;
+        scene.logs[1..=voters / 2].iter().for_each(|name| scene.world.cut_power(name));
+        let asked = Instant::now();
+        scene.standby().take_epoch(scene.builder.epoch).await.unwrap();
+        assert!(asked.elapsed() < Duration::from_millis(300), "{:?}", asked.elapsed());
+        assert!(scene.is_in_ledger(frame).await);
+    });
+}
+
+#[test]
+fn a_reorg_redoes_it() {
+    for_seeds(seeds(0..6), async |dice| {
+        let mut scene = Scene::new(dice, 5).await;
+        let hidden = scene.hidden_receipt(3).await;
+        let reorg = scene.world.operator.reorg(0, Vec::new()).await.unwrap();
+        assert!(
+            matches!(reorg.redo.sources.last(), Some(RedoSource::Abandoned { frame, .. }) if *frame == hidden)
+        );
+    });
+}
+
+#[test]
+fn it_outlasts_a_power_cut_with_one_holder_dead_and_another_old() {
+    for_seeds(seeds(0..12), async |dice| {
+        let mut scene = Scene::new(dice.clone(), 5).await;
+        let backups = scene.world.backups();
+        let frame = scene.hidden_receipt(3).await;
+        scene.cut_power(|world, place, name| {
+            if place == 2 {
+                let files = &mut world.disks[name].lock().files;
+                files.clone_from(&backups[name]);
+                files.retain(|file, _| file != STAMP || dice.chance(0.5));
+            }
+            place != 1
+        });
+        assert_eq!(scene.world.wait_for("a leader", |_| true).await.branch, 0);
+        assert!(scene.is_in_ledger(frame).await);
+    });
+}
+
+#[test]
+fn voters_whose_disks_all_lack_a_receipt_that_a_gateway_gave_wait_for_a_vouch() {
+    for_seeds(seeds(0..6), async |dice| {
+        let mut scene = Scene::new(dice, 5).await;
+        scene.builder.appender.flush().await.unwrap();
+        sleep(Duration::from_millis(50)).await;
+        let backups = scene.world.backups();
+        scene.hidden_receipt(3).await;
+        scene.cut_power(|world, _, name| {
+            world.disks[name].lock().files.clone_from(&backups[name]);
+            true
+        });
+        scene.assert_needs_vouch("a frame which gateway-0 saw chosen").await;
+    });
+}
+
+/// Raft has no doubt of that voter, since the rest of its disk is proven.
+#[test]
+fn a_holder_that_has_lost_its_bodies_is_no_witness_that_there_was_no_receipt() {
+    for_seeds(seeds(0..6), async |dice| {
+        let mut scene = Scene::new(dice, 3).await;
+        let frame = scene.hidden_receipt(2).await;
+        let [leader, damaged, other] = &scene.logs.clone()[..] else { unreachable!() };
+        scene.world.cut_power(other);
+        [leader, damaged].into_iter().for_each(|name| scene.world.kill(name));
+        scene.world.disks[damaged].lock().files.retain(|file, _| !file.starts_with("bodies"));
+        [leader, damaged].into_iter().for_each(|name| scene.world.start(name));
+        sleep(Duration::from_secs(10)).await;
+        assert!(scene.world.operator.status().await.is_err());
+        scene.world.start(other);
+        assert_eq!(scene.world.wait_for("a leader", |_| true).await.branch, 0);
+        assert!(scene.is_in_ledger(frame).await);
+    });
+}
+
+#[test]
+fn its_last_holder_may_die_as_soon_as_the_voters_have_met_again() {
+    for_seeds(seeds(0..6), async |dice| {
+        let mut scene = Scene::new(dice, 3).await;
+        let backups = scene.world.backups();
+        let frame = scene.hidden_receipt(2).await;
+        scene.cut_power(|world, place, name| {
+            if place == 2 {
+                world.disks[name].lock().files.clone_from(&backups[name]);
+            }
+            true
+        });
+        sleep(Duration::from_millis(600)).await;
+        scene.world.cut_power(&scene.logs[1]);
+        assert_eq!(scene.world.wait_for("a leader", |_| true).await.branch, 0);
+        assert!(scene.is_in_ledger(frame).await);
+    });
+}
+
+/// Raft has no doubt, since the one that rebooted has rejoined through the other two.
+#[test]
+fn a_stream_with_one_member_rebooted_and_another_dead_closes_on_a_vouch() {
+    for_seeds(seeds(0..6), async |dice| {
+        let mut scene = Scene::new(dice, 3).await;
+        let [leader, rebooted, doomed] = &scene.logs.clone()[..] else { unreachable!() };
+        scene.world.net.weather.lock().muted = Some((leader.clone(), "stream.ask"));
+        scene.world.cut_power(rebooted);
+        scene.world.start(rebooted);
+        sleep(Duration::from_secs(3)).await;
+        scene.world.cut_power(doomed);
+        scene.world.calm();
+        scene.assert_needs_vouch(&format!("waits for {doomed}")).await;
+    });
+}
