@@ -13,7 +13,7 @@ One item for each place, and the lease, both held. These did not, in the draft o
 | N1022 | A stream might never close: ids were reused after a vouch, a holder with a hung disk won every survey, and no vouch applied without a doubt. | Ids pass the branch, failed holders are left out, and an impasse takes a vouch. |
 | N1023 | A gateway took a chosen frame that the ledger lacked for one that was gone, and started again. | It asks only once the slot is sealed. |
 | N1024 | A resend could take an earlier request's copy for its own, and so get a revoked receipt. | Hashes that were given up are remembered. |
-| N1028 | Only the newest acknowledged body is looked for, so a disk that lost an earlier one is torn but not suspect. | It also takes every other holder being silent. |
+| N1028 | Only the newest acknowledged body was looked for, so a disk that lost an earlier one was not suspect. | Any counts. Damage to the last write is left, as [N940](../docs/known-issues.md). |
 
 ## Other finds
 
@@ -32,7 +32,7 @@ Each run had three gateways, two builders and three or five voters. Clients sent
 
 | Subject | Faults | Judged |
 |---|---|---|
-| The stream | Kills, pauses, reboots, wipes, cuts, double reorgs, changes of voters, and restores with a minority of disks gone | No receipt was lost or changed, no read was stale, and no refused send ran. |
+| The stream | Kills, pauses, reboots, wipes, an old disk after a full stop, cuts, double reorgs, changes of voters, and restores with a minority of disks gone | No receipt was lost or changed, no read was stale, and no refused send ran. |
 | Nonce keys | The same, and competitors that emptied an account. One network began under rules 5. | Each key's nonces ran once and in order, failed entries included. |
 | The package's sender | A proxy that repeated sends, dropped replies and made errors up | No payment was made twice, and none that failed was made. |
 | Feeds of receipts | Reorgs, takeovers and failed entries | What was left after removals equalled the final blocks. |
@@ -40,7 +40,7 @@ Each run had three gateways, two builders and three or five voters. Clients sent
 
 `tests/hosts/run.py` also cut all power three times with the stream open, and `check` found nothing in 68,000 sends.
 
-The script has no planted faults, so its silence is weaker evidence than that of `check`. Not tried: old disks or a vouch with the stream on real processes, keyed bytes that a real 0.5.0 had run, attesters on a live bridge, pruning, and priority calls in a surge.
+The script has no planted faults, so its silence is weaker evidence than that of `check`. Not tried: a vouch with the stream on real processes, keyed bytes that a real 0.5.0 had run, attesters on a live bridge, pruning, and priority calls in a surge.
 
 ## Judges that had been loosened
 
