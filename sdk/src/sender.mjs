@@ -1,6 +1,6 @@
 // Sends many calls at once from one account. Each has a nonce key to itself, so none waits for another or fails with it.
 
-import { bytesToBigInt, keccak256 } from "viem";
+import { bytesToBigInt, isAddressEqual, keccak256 } from "viem";
 import { callOf, declareChains, signerOf } from "./declare.mjs";
 import { deliver, settle } from "./deliver.mjs";
 import { DroppedError, RefusedError } from "./errors.mjs";
@@ -60,6 +60,8 @@ export function createSender(client, { account, maxInFlight = 1024, firstKey, ..
   async function send(parameters) {
     const { chainId, expiresInMs, maxFeePerGas, onRefusal, onSigned, throwOnRevert, signal = defaultSignal(), ...call } = { ...defaults, ...parameters };
     if (chainId !== undefined && Number(chainId) !== chain.id) throw new TypeError(`the call is for chain ${chainId}, but the client's is ${chain.id}`);
+    const named = /** @type {Pick<DeclareOptions, "account">} */ (call).account;
+    if (named && !isAddressEqual(signerOf(client, named).signer.address, signer.address)) throw new TypeError("the call is for another account than the sender's");
     if (!call.to) throw new TypeError("a call with a nonce key needs `to`: create contracts with the plain `send`");
     const [calledAt, lifetime] = [Date.now(), Number(optionalNumber("expiresInMs", expiresInMs) ?? LIFETIME_MS)];
     const givenFee = optionalNumber("maxFeePerGas", maxFeePerGas);
@@ -71,7 +73,6 @@ export function createSender(client, { account, maxInFlight = 1024, firstKey, ..
     async function signAndDeliver() {
       const known = held.nonce ?? nextNonce(client, signer.address, held.key, "pending", signal);
       const [fee, timeFrom, nonce] = await unlessAborted(signal, Promise.all([givenFee ?? price(signal).then(usualFee), clock(), known]));
-      held.nonce = nonce;
       const declared = await declareChains(client, { ...call, account: signer, maxFeePerGas: fee, signal });
       const expiry = timeFrom(calledAt) + lifetime;
       if (Date.now() >= expiry) throw Object.assign(new RefusedError({ cause: new Error("it expired before it was signed") }), { reason: "expired" });
