@@ -80,7 +80,8 @@ impl Proposer {
         }
         // Echoes take no longer than two of Raft's rounds, which the mandate has measured.
         let rounds = voter.mandate().ok_or(NotLeader)?.length.saturating_sub(LEAD_EXPIRY);
-        let patience = if std::mem::take(&mut turn.has_waited) { rounds } else { SHARES_WAIT + rounds };
+        let patience =
+            if std::mem::take(&mut turn.has_waited) { Duration::ZERO } else { SHARES_WAIT + rounds };
         let command = stream::endorse(voter, author, command, patience).await?;
         join(unconstrained(write_once(voter, author, command)), async { drop(turn) }).await.0
     }

@@ -113,7 +113,7 @@ pub(super) async fn close(voter: &Voter) -> Result<(), NotLeader> {
 }
 
 /// Gives the command that closes the stream, once the ledger has all that it may have chosen.
-async fn drain(voter: &Voter, stream: Stream) -> Result<Command, NotLeader> {
+pub(super) async fn drain(voter: &Voter, stream: Stream) -> Result<Command, NotLeader> {
     // Any survey will do, so the next leaves out those that could not give their tail.
     let mut failed = Vec::new();
     loop {

@@ -1,15 +1,19 @@
 //! In a stream, the leader proposes a builder's items only once it has accepted them itself.
 
 use super::{closing, opening::Setback};
-use crate::server::Voter;
+use crate::server::{Voter, routes::write_once};
 use flotilla_commit::{AcceptorInput, Item as _, Ledger as _, Stream};
 use flotilla_log::{
     ledger::{Command, Ledger, StreamCommand, Streamed},
     messages::NotLeader,
 };
 use flotilla_probe::{Step, step};
+use futures::FutureExt;
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    task::unconstrained,
+    time::{Instant, timeout},
+};
 
 /// The same append as the ledger will take it now. This voter must hold the bodies. A stream that does not
 /// accept the items in time is closed.
@@ -34,7 +38,9 @@ pub(in crate::server) async fn endorse(
     let mut turn = closing::take_turn(voter).await?;
     // Another stream may have taken its place meanwhile. The builder then tries again.
     if voter.feed.read(|ledger| ledger.register().takes_from(stream.id)) {
-        closing::close(voter).await?;
+        // The append shares its commit with the close, and fails if that does.
+        let close = closing::drain(voter, stream).await?;
+        unconstrained(write_once(voter, voter.name(), close)).now_or_never();
         if is_accepted.is_err() {
             step(Step::Reached("a stream stuck"));
             *turn = Some(Setback(voter.feed.read(Ledger::place), Instant::now()));
