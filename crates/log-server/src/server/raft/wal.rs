@@ -373,7 +373,7 @@ impl Wal {
     }
 
     /// The same, or how long one has waited so far if that is longer.
-    pub(super) fn delay(&self) -> Duration {
+    pub fn delay(&self) -> Duration {
         let syncs = self.syncs.lock();
         syncs.pending.front().map(Instant::elapsed).unwrap_or_default().max(syncs.last)
     }

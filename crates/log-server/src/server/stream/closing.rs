@@ -7,7 +7,7 @@ use super::{
     survey,
 };
 use crate::server::{Voter, routes::write_once, store::Need, trust::unused_branch};
-use flotilla_commit::{Finding, Ledger as _, Place, Stream, StreamId, Survey};
+use flotilla_commit::{Finding, Item as _, Ledger as _, Place, Stream, StreamId, Survey};
 use flotilla_log::{
     client::ask_for_body,
     ledger::{Clearings, Command, Ledger, Outcome, StreamCommand, Streamed},
@@ -17,8 +17,8 @@ use flotilla_net::{Caller, Peer};
 use flotilla_probe::{Bug, Step, is_planted, step};
 use flotilla_protocol::{FrameHeader, cluster::Role};
 use futures::{
-    StreamExt,
-    future::{OptionFuture, join, join_all},
+    FutureExt, StreamExt,
+    future::{OptionFuture, join, join_all, maybe_done},
     stream,
 };
 use std::fmt;
@@ -136,22 +136,24 @@ pub(super) async fn drain(voter: &Voter, stream: Stream) -> Result<Command, NotL
 
 /// Says whether the ledger has reached `end`, or the stream has closed.
 async fn take_tail(voter: &Voter, stream: StreamId, holder: &Peer, end: Place) -> Result<bool, NotLeader> {
-    while let Some(from) =
-        voter.feed.read(|ledger| ledger.register().takes_from(stream).then(|| ledger.place()))
-        && from < end
+    let lacks =
+        || voter.feed.read(|it| Some(it.place()).filter(|at| *at < end && it.register().takes_from(stream)));
+    let (mut next, mut takes) = (lacks(), Vec::new());
+    while let Some(from) = next
+        && let Some(items) = fetch_items(voter, holder, stream, from).await
     {
         step(Step::Reached("a stream's tail was copied"));
-        if let Some(items) = fetch_items(voter, holder, stream, from).await {
-            let Streamed { epoch, author, .. } = items[0].clone();
-            let items = items.into_iter().map(|it| it.item).collect();
-            _ = write_once(voter, &author, Command::Stream(StreamCommand::Take { stream, epoch, items }))
-                .await?;
-        }
-        if voter.feed.read(Ledger::place) == from {
-            return Ok(false);
-        }
+        next = items.last().map(Streamed::end).filter(|next| from < *next && *next < end);
+        let Streamed { epoch, author, .. } = items[0].clone();
+        let items = items.into_iter().map(|it| it.item).collect();
+        let take = Command::Stream(StreamCommand::Take { stream, epoch, items });
+        // Raft gets each at once, so a long tail takes one commit.
+        let mut taking = Box::pin(maybe_done(async move { write_once(voter, &author, take).await }));
+        unconstrained(taking.as_mut()).now_or_never();
+        takes.push(taking);
     }
-    Ok(true)
+    join_all(takes).await;
+    voter.lead(|_, _| lacks().is_none())
 }
 
 /// Also gives the doubts that the close settles. Those begin a branch if a receipt may be given up.

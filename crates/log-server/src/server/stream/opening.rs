@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 const CHECK_MEMBERS: Duration = Duration::from_millis(100);
 /// A builder that has died may have left receipts that it never proposed. A standby's takeover comes sooner.
 const LONGEST_SILENCE: Duration = Duration::from_millis(500);
+const SLOWEST_SYNC: Duration = Duration::from_millis(500);
 /// After a stream that stuck.
 const REST: Duration = Duration::from_secs(1);
 
@@ -68,6 +69,8 @@ async fn renew(voter: &Voter) -> Result<(), NotLeader> {
         setback.is_none_or(|Setback(stuck, at)| place.min(member.offered) > stuck && at.elapsed() > REST)
     };
     let can_choose = 2 * fit().filter(is_able).count() > members.len();
+    // Appends wait for the opening's commit, and a leader with such a disk would hand over if another were better.
+    let can_choose = can_choose && voter.wal.delay() < SLOWEST_SYNC;
     // That bug is in Raft's way of committing, which a stream would hide.
     let can_choose = can_choose && !is_planted(Bug::EarlyEntryAck);
     if let Some(id) = next.filter(|_| can_choose && !is_silent && voter.unsettled().is_empty()) {
