@@ -92,7 +92,10 @@ impl Leader {
             loop {
                 let (target, sent) = (self.last_known(), Instant::now());
                 let note = || {
-                    *slack.lock() = (2 * sent.elapsed()).min(LONGEST_WRITE).saturating_sub(ATTEMPT_TIMEOUT)
+                    let needed = (2 * sent.elapsed()).min(LONGEST_WRITE).saturating_sub(ATTEMPT_TIMEOUT);
+                    let mut slack = slack.lock();
+                    // A slow write waits for one sync or for several, so only a prompt one shows that the disks are well.
+                    *slack = if needed.is_zero() { needed } else { needed.max(*slack) };
                 };
                 tokio::select! {
                     biased;
