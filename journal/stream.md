@@ -92,6 +92,7 @@ Commit 266d5b04 was a first draft, which was never applied. These are the choice
 | A close on a vouch | The same entry begins the branch. Streams' ids then pass the branch, so none that was given up comes back. | With two entries, a new leader could serve between them (N1021). A counter could repeat an id (N1022). |
 | Witnesses | Running builders and gateways say how far they saw a stream choose. That holds back a survey that is not proven. | Their cursors alone, which an early frame does not move. |
 | Full disks | A full voter does not echo, so nobody accepts. | A leader with room ran ahead alone, and closing would have used up the others' reserve. |
+| Syncs of 2 s | No stream is opened, a tail is copied in one commit, and a write keeps its long time limit until one is prompt. | Records keep the journal busy, so commits took from 4 to 9 s. Each quicker one cut the limit, and the builder missed the answers (`finality_goes_on_though_every_sync_takes_two_seconds`). I first blamed the copying of the tail. |
 | A takeover | The close and the new epoch share one commit, after one round of questions. | |
 | Restore | Each voter's ledger takes its own tail, and the longest in the newest log's stream is owed. | |
 
