@@ -235,6 +235,17 @@ test("a sender pays each of many equal payments once, through lost replies, refu
   assert.deepEqual([tries.size, await balance(1, to), await rpc(1, "eth_getTransactionCount", client.account.address, "latest")], [60, 60, "0x0"]);
 });
 
+test("a sender signs no call that names another account", async () => {
+  const [client, to] = [await newClient(), newAddress()];
+  const sender = sdk.createSender(client, { expiresInMs: 100_000 });
+  const other = privateKeyToAccount(generatePrivateKey());
+  for (const account of [other, other.address]) {
+    await assert.rejects(sender.send({ account, to, value: 1n }), { name: "TypeError", message: /another account/ });
+  }
+  await sender.send({ account: client.account, to, value: 10n });
+  assert.equal(await balance(1, to), 10);
+});
+
 test("a sender's call that is in doubt holds up no other, and is judged by its own key", async () => {
   const [plain, to] = [await newClient(), newAddress()];
   /** @type {string[]} */

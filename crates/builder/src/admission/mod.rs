@@ -68,6 +68,22 @@ impl Admission {
         }
     }
 
+    /// What was shed may have been a late copy of a transaction that has run. Then it left no gap.
+    ///
+    /// `next_nonce` gives the sender's, if that is in memory. Without it, nothing under a nonce key is refused on a guess.
+    pub fn forget_spent(&mut self, pending: &Pending, next_nonce: impl FnOnce() -> Option<u64>) {
+        if !self.follows_shed_nonce(pending) {
+            return;
+        }
+        let (sender, next) = (pending.sender(), next_nonce());
+        let is_spent = |nonce: &u64| next.map_or(sender.is_keyed(), |next| *nonce < next);
+        for shed in &mut self.shed {
+            if shed.get(&sender).is_some_and(is_spent) {
+                shed.remove(&sender);
+            }
+        }
+    }
+
     fn follows_shed_nonce(&self, pending: &Pending) -> bool {
         self.shed.iter().any(|shed| shed.get(&pending.sender()).is_some_and(|nonce| *nonce < pending.nonce))
     }

@@ -39,6 +39,20 @@ fn a_shed_nonce_refuses_nothing_under_another_key() {
 }
 
 #[test]
+fn a_shed_copy_of_what_has_run_refuses_nothing() {
+    let (now, pool) = (Instant::now(), Pool::default());
+    for (key, expected) in [(0, [false, true, false]), (1, [false, true, true])] {
+        let is_taken = |next_nonce| {
+            let (mut admission, later) = (Admission::new(1 << 30, now), keyed(1, key, 6, now));
+            admission.note_shed(&keyed(1, key, 5, now));
+            admission.forget_spent(&later, || next_nonce);
+            admission.check(&later, &pool, false).is_ok()
+        };
+        assert_eq!([Some(5), Some(6), None].map(is_taken), expected);
+    }
+}
+
+#[test]
 fn an_accounts_keys_share_one_limit_which_keeps_out_neither_its_own_nonces_nor_its_cancels() {
     let now = Instant::now();
     let (mut pool, mut admission) = (Pool::default(), Admission::new(1 << 30, now));

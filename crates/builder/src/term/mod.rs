@@ -176,7 +176,7 @@ impl Term {
     pub fn submit(&mut self, head: &Head, mut transactions: Vec<Pending>, now: Instant) {
         self.receive(&mut transactions, now);
         let room = self.room(head);
-        transactions.into_iter().for_each(|pending| self.consider(pending, room));
+        transactions.into_iter().for_each(|pending| self.consider(head, pending, room));
     }
 
     fn receive(&mut self, transactions: &mut Vec<Pending>, now: Instant) {
@@ -198,7 +198,12 @@ impl Term {
         }
     }
 
-    fn consider(&mut self, pending: Pending, Room { closed, slot_gas_limit, curfew, ids }: Room) {
+    fn consider(
+        &mut self,
+        head: &Head,
+        pending: Pending,
+        Room { closed, slot_gas_limit, curfew, ids }: Room,
+    ) {
         if let Some(held) = self.run.flights.holder_of(&pending) {
             return held.push((pending, None));
         }
@@ -207,6 +212,8 @@ impl Term {
         } else if curfew.bars(&pending.transaction, ids) && self.pool.fit(&pending) != Fit::Occupied {
             Err(Overload::Paused.retry_in(SHED_RETRY))
         } else {
+            let next_nonce = || pending.sender().next_nonce(head.params.key_start(), &head.view);
+            self.admission.forget_spent(&pending, next_nonce);
             self.admission.check(&pending, &self.pool, closed)
         };
         match checked {
@@ -221,7 +228,7 @@ impl Term {
         for (pending, refusal) in held {
             match refusal {
                 Some(refusal) => self.set_aside(pending, refusal),
-                None => self.consider(pending, room),
+                None => self.consider(head, pending, room),
             }
             self.run.retry_at = None;
         }

@@ -2,7 +2,7 @@
 
 use super::{Case, index::Attempt};
 use crate::findings::{Coverage, Rigour, report};
-use alloy_primitives::map::HashSet;
+use alloy_primitives::map::{HashMap, HashSet};
 use flotilla_load::history::{Micros, NEVER, Overload};
 use flotilla_protocol::KeyStart;
 use rayon::prelude::*;
@@ -32,9 +32,15 @@ fn check_keys(Case { history, tally, .. }: Case<'_>, start: KeyStart) {
     for of_key in keyed.chunk_by(|a, b| attempts[*a].wait.sender() == attempts[*b].wait.sender()) {
         // Until its first use, such a key shares the account's own nonce.
         let (mut free_from, mut has_started) = (0, start == KeyStart::Zero);
+        // When each nonce had the receipt that became final.
+        let mut spent = HashMap::<u32, Micros>::default();
         for &place in of_key {
             let Attempt { send, wait, .. } = &attempts[place];
-            if has_started && free_from <= wait.sent {
+            // Otherwise it was signed behind a gap, or on a receipt that a reorg revoked, and so depends on another.
+            let is_next = (wait.nonce.checked_sub(1))
+                .is_none_or(|earlier| spent.get(&earlier).is_some_and(|at| *at <= wait.sent));
+            spent.extend(history.sends[*send as usize].receipted().map(|at| (wait.nonce, at)));
+            if has_started && is_next && free_from <= wait.sent {
                 alone += 1;
                 if let Some(cause) = history.refused_terms.get(&place).filter(|cause| blames_a_nonce(cause)) {
                     report!(tally, HeldUp, "{}: {cause}", history.sends[*send as usize].hash);

@@ -45,6 +45,37 @@ fn only_a_send_that_shares_its_key_may_fail_for_a_nonce() {
 }
 
 #[test]
+fn a_key_is_free_only_after_a_lasting_receipt_for_the_nonce_before() {
+    let shed = format!("{OVERLOADED} (earlier_nonce_refused)");
+    for cause in [GAP, &shed] {
+        for earlier in ["final", "refused", "revoked", "redone"] {
+            let mut run = started();
+            run.seal(1);
+            let fork = run.network.clone();
+            let (first, transaction) = send(&mut run, 1, 0, false);
+            let outcome = if earlier == "refused" {
+                Outcome::Refused(EXPIRED.into())
+            } else {
+                run.execute(&transaction)
+            };
+            run.answer(first, outcome);
+            let mut second = (earlier != "redone").then(|| send(&mut run, 1, 1, false).0);
+            if matches!(earlier, "revoked" | "redone") {
+                run.seal(1);
+                run.reorg(fork);
+                run.answer(first, Outcome::Revoked);
+                let receipt = run.execute(&transaction);
+                run.answer(first, receipt);
+            }
+            let second = *second.get_or_insert_with(|| send(&mut run, 1, 1, false).0);
+            run.answer(second, Outcome::Refused(cause.into()));
+            let is_found = run.judge().found.contains_key(&HeldUp);
+            assert_eq!(is_found, matches!(earlier, "final" | "redone"), "{earlier}");
+        }
+    }
+}
+
+#[test]
 fn a_gap_excuses_a_wait_only_in_its_own_key() {
     for (key, expected) in [(1, &[][..]), (2, &[SlowOutcome])] {
         let mut run = started();
