@@ -38,6 +38,11 @@ Seeds 0 to 15, at opt-level 1. `tests/planted.rs` takes CI's seeds until one fai
 At first the early acknowledgements were caught by 2 seeds of 4, and the small quorum by 1: the missing copy was usually synced before the receipt anyway. So one ambush now
 slows every disk but one. The last two bugs show only in their own ambushes. Raft's own quorum is inside openraft, and has no planted bug.
 
+`SkippedRefresh` shows only when two frames overlap and the later one read what the earlier wrote. Of 128 drawn seeds 27 had any overlap, which need not conflict,
+and one build searched for 540 s in vain. So planting it now chooses `Scenario::overlapping`: builders of four threads, frames that are full at two transactions,
+a surge on slowed builders, and no fault. Seeds 0 to 5 all caught it, as `branch-without-reorg`. With that scenario and no bug, none of them failed.
+Other seeds are unchanged, so they still seldom test the refresh.
+
 ## Faults
 
 - An **ambush** waits for a step, such as an entry that is synced without its body. All nodes then stand still for 4 ms, so that the fault finds them as they were.

@@ -115,6 +115,8 @@ pub fn simulate(seed: u64, Twists { provoke, finale, slow, plant, calm }: Twists
         (_, Some(finale), _) => Scenario::ending_in(finale, seed),
         (.., Some(role)) => Scenario::overloading(role, seed),
         _ if calm => Scenario::calm(seed),
+        // Few drawn seeds have frames that both overlap and conflict.
+        _ if plant == Some(flotilla_probe::Bug::SkippedRefresh) => Scenario::overlapping(seed),
         _ => Scenario::draw(seed),
     };
     os::boot(seed, scenario.wake, "clients", CLIENTS);

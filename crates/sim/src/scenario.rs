@@ -74,6 +74,16 @@ impl Scenario {
         Self::draw_with(seed, |_| Some(role), |drawn| drawn)
     }
 
+    /// The same, with no fault, and with builders whose workers draft small frames side by side throughout a surge.
+    pub fn overlapping(seed: u64) -> Self {
+        let mut drawn = Self::draw_with(seed, |_| Some(Role::Builder), |_| None).scripted(&[]);
+        for (node, hardware) in drawn.nodes.iter_mut().filter(|(node, _)| node.role == Role::Builder) {
+            (node.threads, hardware.cores) = (4, 4);
+        }
+        drawn.params.slot_gas_limit = 100_000_000_000;
+        Self { shrinkage: 1024, operator: None, ..drawn }
+    }
+
     /// One slot of the main workload on a usual cluster, with no fault.
     pub fn calm(seed: u64) -> Self {
         let mut workload =
