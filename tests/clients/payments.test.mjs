@@ -66,7 +66,7 @@ test("final payments", { skip }, async (t) => {
   /** @param {Hex} number */
   const served = (number) => Promise.all([server, follower.base].map((base) => eventually(async () => (await ask(`${base}/chain/1`, "eth_getBlockByNumber", number, false)).result)));
 
-  const juggler = await deploy(CHAINS, compileFile("contracts/Juggler.sol").Juggler, [...chainIds(1), 3n]);
+  const juggler = await deploy(CHAINS, compileFile("payments/Juggler.sol").Juggler, [...chainIds(1), 3n]);
   await send(1, call(system, "run", CHAINS.map((chain) => leg(chain, { to: juggler.address, value: 10n ** 9n }))));
   /** @param {number} chain */
   async function play(chain) {
