@@ -43,3 +43,43 @@ With a healthy leader, **no gain could be seen.** At 40,000, each build's quiete
 ## The full size's question
 
 With 64 chains of 50 GB on 512 machines, do the conditions hold at 40,000 for ten minutes, and which stage makes the p99? Do the three failures pass `check` while a voter and a chain machine have no power, and what do they refuse? No smaller cluster holds that state.
+
+## Its answer: nothing is refused, and the p99 still misses
+
+It was of 097eb6e0, and cost 286 core-hours. Only 500 VMs were to be had, so 478 one-core machines held the chains, with 12.5 to 15.6 GB each. Chains had 16 shards, and chain 7 had 32. The fourteen other nodes took the quietest of eighteen 8-core machines, which makes 590 cores without the archive's 6. A bare upload took 2.9 and 12.4 ms. One history covers 637 calm seconds from cold, and then the faults.
+
+| | This run | [The last](full-size.md#the-second-run) |
+|---|---|---|
+| Refused, of 30 million | **None** | About 157,000 |
+| Median receipt, by calm window | 23 to 34 ms | 44 to 80 |
+| Windows with a class's p99 over 100 ms | **23 of 60** | 26 |
+| That p99, in the median window and the worst | 86 and **543** ms | |
+| First receipt after a kill; a pause | 0.16 s; 0.29 s | 1.30; 0.50 |
+| Redone | 398,357 in 4.0 s | 382,347 in 5.8 |
+| Recovered from the reorg | **9.3 s** | |
+| Violations | **One outcome took 1,032 ms** | None |
+| CPU a transaction: builders, gateways, log, chain nodes | 85, 122, 128, 523 µs | |
+
+A voter and a chain machine had no power during the three failures. Only the voter's disk dropped its unsynced writes. The check skips state roots at this size. Afterwards, unchecked, 100,000 a second for 40 s had 0.5% refused, all in the first 20 s, with a p50 of 59 to 100 ms and a p99 of 128 at best.
+
+### The p99 has moved to the gateways
+
+These are medians of each stage's mean on its slowest node, in ms:
+
+| Windows whose p99 was | Up to 100 ms | 100 to 250 | Over 250 |
+|---|---|---|---|
+| In the builder, before execution | 7.0 | 8.0 | 7.7 |
+| From execution to commit | 12.6 | 11.7 | 12.2 |
+| In a gateway, before the builder | 0.7 | 1.5 | **7.6** |
+| A gateway's wait for a frame's body | 0.4 | 0.9 | **6.2** |
+
+So the commit no longer follows the voters' hosts, though those withheld up to half of two voters' cores. The five worst windows each had one of two gateways stalled, whose hosts withheld 21 and 28% on average, and about 60% at worst. A client stays with its gateway, so a quarter of the sends wait. That these stalls are wholly the hosts' is likely, and not shown: such a gateway needs only 1.4 of its 8 cores.
+
+### Not explained
+
+- After the reorg, one sending gateway gave sends their receipts 4 s after the redo had ended (N1070).
+- Receipts paused for 0.6 s when the voter lost power, though it did not lead.
+
+### Mistakes
+
+`plan` gave 26 of the 478 machines twice the others' share, which their disks could not hold. The shards were spread by editing the config (N1071).

@@ -102,3 +102,7 @@ What is weaker than before:
 - Each frame costs a voter one more sync of Raft's journal, and one acknowledgement for the builder and for each gateway. A body that goes whole costs 20 echoes too.
 - A gateway's read costs the leader a second round of calls.
 - Frames wait for two or three commits when a voter starts or is told to stop.
+
+## What it gains
+
+[On real machines](full-size-with-shares.md#its-answer-keep-the-stream-and-the-hosts-decide-the-rest) it halved the median wait under a stuttering leader, and changed nothing that could be seen under a healthy one. So it stays.
