@@ -111,8 +111,8 @@ test("calls that burned their gas at once, and now spin, fail once others' gas h
 });
 
 test("CPU time alone spends that budget too, and the rest of the redo is then cut short", { skip }, async () => {
-  // BLAKE2 takes the longest for its gas.
-  const results = await redoTurned("5b6080600253" + "5b5f5f60d55f60095afa50601956", Array(110).fill(4_500_000n));
-  const { failed, after } = results[109];
+  // BLAKE2 takes the longest for its gas. Each call is allowed 22 ms, so these spend the 2 s wherever one takes over 32.
+  const results = await redoTurned("5b6080600253" + "5b5f5f60d55f60095afa50601956", Array(200).fill(4_500_000n));
+  const { failed, after } = results[199];
   assert.ok(failed && after < 15_000, `the redo took ${after} ms, and failed ${results.filter((it) => it.failed).length} calls`);
 });
