@@ -39,6 +39,7 @@ pub async fn follow(
     sender: Arc<Sender>,
     cores: usize,
 ) -> Result<(), Error> {
+    let events = noting_ledger(events, sender.clone());
     if sender.upstream.is_some() {
         let task = AbortOnDropHandle::new(tokio::spawn(extracts::apply_all(events, mirror, sender)));
         return task.await.unwrap_or(Err(Error::FollowerPanicked));
@@ -59,6 +60,19 @@ pub async fn follow(
     };
     std::thread::Builder::new().name("follower".into()).spawn(run).map_err(Error::Threads)?;
     Err(failed.await.unwrap_or(Error::FollowerPanicked))
+}
+
+/// Frames and seals that come ahead of the ledger leave the index where it was. Any voter may have told of them.
+fn noting_ledger(events: Events, sender: Arc<Sender>) -> Events {
+    let mut last = 0;
+    let note = move |(index, event): &(LogIndex, Event)| {
+        let may_be_ahead =
+            matches!(event, Event::Frame(_) | Event::Extract(_) | Event::Origins(_) | Event::Sealed { .. });
+        if std::mem::replace(&mut last, *index) != *index || !may_be_ahead {
+            sender.hear_ledger();
+        }
+    };
+    events.inspect(note).boxed()
 }
 
 async fn apply_all(

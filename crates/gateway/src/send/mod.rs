@@ -225,7 +225,6 @@ impl Sender {
 
     /// The same, given the entries that this gateway may be waiting for.
     pub fn give(&self, receipts: Vec<HomeReceipt>, origins: &Origins) {
-        self.silent_sweeps.store(0, Relaxed);
         let (mut pending, now) = (self.pending(), Instant::now());
         let end = |receipt: HomeReceipt| {
             let raw = pending.raw(&receipt.hash())?.clone();
@@ -239,9 +238,13 @@ impl Sender {
         self.unconfirmed.add(ended, confirmed.filter(|it| it.branch >= self.mirror.fence.level()));
     }
 
+    /// Notes an event that came from the log's leader, without which no receipt is confirmed and no read is answered.
+    pub fn hear_ledger(&self) {
+        self.silent_sweeps.store(0, Relaxed);
+    }
+
     /// Follows any event but a frame. All earlier frames have been through [`Self::executed`].
     pub fn observe(&self, event: &Event) {
-        self.silent_sweeps.store(0, Relaxed);
         // The frames between the two come without their origins.
         if matches!(event, Event::Start { .. } | Event::CaughtUp { .. }) {
             self.pending().skipped_frames();
