@@ -38,6 +38,12 @@ fn no_halt() -> Halt {
     Halt(tokio::sync::mpsc::channel(1).0)
 }
 
+/// Whether a voter's disk has an entry after genesis.
+pub async fn has_entries(cluster: &Cluster, disk: Arc<dyn Disk>) -> Result<bool, Error> {
+    let wal = Wal::open(disk, &flotilla_log::genesis(&cluster.params, cluster.founders()), no_halt()).await?;
+    Ok(wal.replay()?.last.is_some_and(|last| last.index > 0))
+}
+
 /// What a stopped log node holds.
 pub struct LogDisk {
     ledger: Option<Ledger>,

@@ -1,16 +1,17 @@
 //! Random faults, several at a time.
 
-use crate::{disk::Files, network::Name, world::World};
+use crate::{disk::Files, network::Name, vouches::Vouches, world::World};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::sleep;
 
 const FAULTS: usize = 14;
 
 /// One node may lose its disk or get an old copy back. Everything else is unlimited.
-pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) {
+pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) -> Vouches {
     let (dice, names) = (world.dice.clone(), world.names());
     let logs: Vec<_> = world.disks.keys().cloned().collect();
     let (unlucky, mut has_emptied_a_quorum) = (dice.pick(&logs), false);
+    let mut vouches = Vouches::default();
     for _ in 0..FAULTS {
         let leader = tokio::time::timeout(dice.millis(30), world.operator.status()).await;
         let leader =
@@ -40,6 +41,7 @@ pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) {
                 world.oracle.lock().mark(if old.is_some() { "an old disk" } else { "a wiped disk" });
                 world.disks[&unlucky].lock().files = old.cloned().unwrap_or_default();
                 has_emptied_a_quorum |= is_a_quorum_empty(world);
+                vouches.losses.push(world.backups());
                 if dice.chance(0.5) {
                     world.cut_power(&target);
                 }
@@ -78,8 +80,9 @@ pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) {
         }
     }
     if has_emptied_a_quorum {
-        vouch_for_empty_disks(world).await;
+        vouches.reasons = vouch_for_empty_disks(world).await;
     }
+    vouches
 }
 
 /// Voters that have been away since genesis look emptied too. If they and the unlucky one are a quorum, the log
@@ -97,15 +100,20 @@ fn is_a_quorum_empty(world: &World) -> bool {
     voters.iter().filter(|voter| knows_a_builder(&voter.name)).count() <= voters.len() / 2
 }
 
-async fn vouch_for_empty_disks(world: &mut World) {
+/// Gives the reasons of the voters that asked.
+async fn vouch_for_empty_disks(world: &mut World) -> Vec<String> {
     world.calm();
     world.names().iter().for_each(|name| world.start(name));
     sleep(Duration::from_secs(10)).await;
+    let mut reasons = Vec::new();
     for voter in world.cluster.nodes.iter().filter(|node| node.voter) {
-        if world.ready[voter.name.as_str()].reason().is_some_and(|why| why.contains("disks were emptied")) {
+        let reason = world.ready[voter.name.as_str()].reason();
+        if let Some(reason) = reason.filter(|why| why.contains("disks were emptied")) {
+            reasons.push(reason);
             world.vouch(&voter.name).await;
         }
     }
+    reasons
 }
 
 /// Often a second one, in the middle of the first one's redo.

@@ -46,6 +46,8 @@ pub struct World {
     pub archive: Option<Archive>,
     /// Of each node's newest life.
     pub ready: BTreeMap<Name, Ready>,
+    /// Those that have lost a process.
+    pub interrupted: BTreeSet<Name>,
     /// Those that never start again.
     pub gone: BTreeSet<Name>,
     /// How many seconds ahead the wall clock is, for nodes started from now on.
@@ -85,6 +87,7 @@ impl World {
             oracle: Oracle::default(),
             running: BTreeMap::new(),
             ready: BTreeMap::new(),
+            interrupted: BTreeSet::new(),
             gone: BTreeSet::new(),
             clock_skew: 0,
             damaged: Arc::default(),
@@ -175,6 +178,7 @@ impl World {
         self.assert_running();
         if let Some(task) = self.running.remove(name) {
             task.abort();
+            self.interrupted.insert(name.clone());
         }
         self.net.crash(name);
         if let Some(platter) = self.disks.get(name) {
