@@ -39,3 +39,9 @@ Nothing is retried, and stolen time is only printed.
 ## A range of ports that was not yet empty
 
 On a crowded machine `up` several times found a port taken. A test's claim on a range can end before its nodes do, so a range now counts as free only if nothing listens in it. That cause is inferred: the holder was never caught.
+
+## Two tests that depended on the machine
+
+The test of a redo's CPU budget sent 110 calls, and a faster processor spent the budget only at the 114th. It now sends 200, under the same limit of time.
+
+The unit tests ran beside the simulation, at a load of over 200. Some run nodes on the real clock, so they now wait for it.

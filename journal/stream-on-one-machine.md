@@ -36,3 +36,24 @@ What do [the stream](stream.md), [the queues](queues.md), [cheaper sends](cheape
 Flat out, the nodes take about 295 µs a transaction and the generator 67. That is 30 of the 32 cores at 83,000 a second, so total CPU is the limit. Twice 0.5.0's rate needs 170 µs in all. Cryptography, execution, one decoding and I/O alone were put at 110, and no role has come near its share of that: the profiles are flat.
 
 The redesigns bought the wait with CPU. Shares and the stream cost the log 11 to 14 µs more, and turns cost the builders as much. Gateways, chain nodes and verifiers take about what they did.
+
+## Makers and the pile-up
+
+ddaaf7d8 ran alone on such a machine. No run had a wrong or lost result, and **every run failed `check`** on limits of time.
+
+| | Three runs |
+|---|---|
+| **`makers.toml`** | |
+| The maker's p99 in calm windows, ms | 44 to 360; 35 to 53; 35 to 54 |
+| Its sends refused in the reorg | 34,752; 23,636; 31,009 |
+| In the surge | 17,994; 19,620; 17,939 |
+| `held-up`, `priority-shed` | None |
+| Late outcomes | 0; 300; 4,450 |
+| Seconds of slow refusals | 2, 2, 2 |
+| **`pile-up.toml`** | |
+| Refused, of 5.2 million | 1.5, 1.9 and 1.5 million |
+| Late outcomes | 1; 1,251; 2,651 |
+| `collapsed`; `no-recovery` | 1, 1, 1; 1, 2, 1 |
+| The longest redo, s | 10.3, 16.7, 10.5 |
+
+The report does not tell cancels from orders, so whether a cancel expired in the surge is unknown.
