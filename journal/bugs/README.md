@@ -585,3 +585,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [A stopping gateway could drop committed receipts](stopping-gateway-drops-receipts.md)
 - [A test of relief raced the gateway's way round a cut](relief-test-raced-the-relay.md)
 - [N1073: a gateway that was cut off from the log's leader stayed ready](N1073-ready-without-the-leader.md)
+- [N1075: the simulation called a right refusal needless](N1075-a-resend-outran-its-sender.md)

@@ -1,10 +1,17 @@
 //! What must hold of the log at every moment, and of every node once the faults have stopped.
 
 use super::{os, run, scenario::SURGE, world::World};
-use flotilla_load::{history::FaultNote, report::Second};
+use flotilla_load::{
+    history::{FaultNote, HistoryError, Item, Outcome, Reader, Sent},
+    report::Second,
+};
 use flotilla_log::{GetFinalSlot, Status};
 use flotilla_protocol::{FINALITY_DEPTH, cluster::Role};
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+    time::Duration,
+};
 use tokio::time::{Instant, sleep};
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -74,7 +81,8 @@ fn breach(before: &Status, now: &Status) -> Option<&'static str> {
 
 /// The load after a surge is light, so a cluster that is well again must refuse none of it. `check` allows 5%, and would
 /// miss a window that has lost some of its places for good.
-pub fn needless_refusal(series: &[Second], faults: &[FaultNote]) -> Option<String> {
+pub fn needless_refusal(series: &[Second], faults: &[FaultNote], outrun: &[Sent]) -> Option<String> {
+    let needed = |at: u64| outrun.iter().filter(|sent| sent.scheduled / 1_000_000 == at).count() as u64;
     let is_near = |at: u64, fault: &FaultNote| {
         let [start, end] = [fault.start, fault.undone.unwrap_or(fault.applied)].map(|it| it / 1_000_000);
         (start.saturating_sub(LOOKAHEAD)..=end + AFTERMATH).contains(&at)
@@ -82,8 +90,32 @@ pub fn needless_refusal(series: &[Second], faults: &[FaultNote]) -> Option<Strin
     let mut calm = (0..)
         .zip(series)
         .filter(|(at, _)| *at >= SURGE.end + AFTERMATH && !faults.iter().any(|fault| is_near(*at, fault)));
-    let (at, Second { sent, refused, .. }) = calm.find(|(_, second)| second.refused > 0)?;
+    let (at, Second { sent, refused, .. }) = calm.find(|(at, second)| second.refused > needed(*at))?;
     Some(format!("{refused} of the {sent} sends of second {at}"))
+}
+
+/// The sends that were rightly refused because the generator's own resend of other bytes had used their nonce. Its
+/// senders reuse a refused nonce, and do not hear of resends.
+pub fn outrun_by_resends(history: &Path) -> Result<Vec<Sent>, HistoryError> {
+    let (mut sends, mut refused, mut resent) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
+    for item in Reader::open(history)?.items()? {
+        match item {
+            Item::Sent(sent) => _ = sends.insert(sent.id, sent),
+            Item::Answer(answer) if answer.outcome.says_nonce_is_used() => _ = refused.insert(answer.id),
+            Item::Resend(resend) if matches!(resend.outcome, Outcome::Receipt(_)) => {
+                _ = resent.insert(resend.id)
+            }
+            _ => {}
+        }
+    }
+    let nonce = |sent: &Sent| (sent.signer, sent.home, sent.nonce);
+    let is_outrun = |sent: &&Sent| {
+        resent
+            .iter()
+            .filter_map(|id| sends.get(id))
+            .any(|other| other.id != sent.id && nonce(other) == nonce(sent))
+    };
+    Ok(refused.iter().filter_map(|id| sends.get(id)).filter(is_outrun).copied().collect())
 }
 
 /// Waits until every node is ready, a further slot is final, and every chain node has stored it.

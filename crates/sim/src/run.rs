@@ -193,7 +193,8 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     let note = |item| if let Item::Fault(note) = item { Some(note) } else { None };
     let notes: Vec<_> = faults.into_iter().filter_map(note).collect();
     summary.reached.extend(notes.iter().map(|note| note.kind.clone()).chain(changes));
-    let refusal = invariants::needless_refusal(&report.series, &notes);
+    let refusal =
+        invariants::needless_refusal(&report.series, &notes, &invariants::outrun_by_resends(&file)?);
     summary.failures.extend(refusal.map(|example| ("needless-refusal".into(), example)));
     if let Err(failure @ (Failure::Gaps | Failure::NothingJudged)) = findings.verdict() {
         summary.failures.insert("unjudged".into(), failure.to_string());
