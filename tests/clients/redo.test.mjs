@@ -94,7 +94,8 @@ async function redoTurned(spin, limits) {
   const calls = [...limits.map((gas) => call(`61${flag}31`, gas)), call("62000001", 4_500_000n)];
   const sends = await Promise.all(calls.map((fields, nonce) => alice.sign(nonce, fields)));
   const receipts = /** @type {any[]} */ ([]);
-  for (const raw of sends) receipts.push(await rpc(1, "eth_sendRawTransactionSync", raw));
+  // Ten at a time, so that the first are not final before the reorg.
+  while (sends.length) receipts.push(...(await Promise.all(sends.splice(0, 10).map((raw) => rpc(1, "eth_sendRawTransactionSync", raw)))));
 
   await reorg(4, await bob.sign(0, { to: `0x${flag.padStart(40, "0")}`, value: 1n }));
   const [began, slow, results] = [Date.now(), receipts.pop(), /** @type {{ failed: boolean, after: number }[]} */ ([])];
