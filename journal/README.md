@@ -178,6 +178,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [The capped rehearsal](capped-rehearsal.md)
 - [The full size](full-size.md)
 - [The full size, with shares and the stream](full-size-with-shares.md)
+- [Where the time goes](where-the-time-goes.md)
 - [The stream and the makers' queues on one machine](stream-on-one-machine.md)
 - [The highest rate on separate machines](ceiling-on-machines.md)
 - [Where a transaction's CPU goes](cpu-by-role.md)
