@@ -68,6 +68,54 @@ fn a_large_chain_shares_no_machine_with_another() {
 }
 
 #[test]
+fn any_number_of_machines_gets_even_shares_with_copies_apart() {
+    let hot = vec![(Chain::new(7).unwrap(), 5)];
+    for (zones, bits, hot, copies) in [
+        (&[478][..], 4, hot.clone(), 2),
+        (&[478], 3, hot.clone(), 2),
+        (&[478], 3, vec![], 2),
+        (&[160, 159, 159], 4, hot.clone(), 2),
+        (&[100, 60, 50], 4, hot.clone(), 2),
+        (&[100, 60, 30], 4, hot, 3),
+        (&[127], 4, vec![], 2),
+        (&[65], 5, vec![], 3),
+        (&[7], 3, vec![], 3),
+    ] {
+        let holder = |(n, zone): (usize, usize)| Machine {
+            host: format!("m{n}"),
+            zone: Some(zone.to_string()),
+            cores: 1,
+            memory_gib: 4,
+            roles: vec![Role::Chain],
+        };
+        let places = zones.iter().enumerate().flat_map(|(zone, size)| std::iter::repeat_n(zone, *size));
+        let sharding = Sharding { copies: None, bits, hot };
+        let nodes =
+            lay_out(&Vec::from_iter(places.enumerate().map(holder)), 64, &sharding, copies, 9000).unwrap();
+        for shard in sharding.shards(64) {
+            let holders = || nodes.iter().filter(|node| node.shards.contains(&shard));
+            assert_eq!(hosts(holders()).len(), copies);
+            assert_eq!(
+                HashSet::<_>::from_iter(holders().map(|node| &node.zone)).len(),
+                copies.min(zones.len())
+            );
+        }
+        // With as many copies as zones, each zone has all the shards. Otherwise all machines are peers.
+        let are_peers = |a: &NodeSpec, b: &NodeSpec| zones.len() != copies || a.zone == b.zone;
+        for node in &nodes {
+            let peers = Vec::from_iter(nodes.iter().filter(|other| are_peers(node, other)));
+            let even = peers.iter().map(|peer| peer.shards.len()).sum::<usize>().div_ceil(peers.len());
+            assert!(node.shards.len() <= even, "{zones:?}, {bits} bits: {:?} are over {even}", node.shards);
+        }
+        // Dealt singly, each machine would have nearly as many chains as shards.
+        let chains = |node: &NodeSpec| HashSet::<_>::from_iter(node.shards.iter().map(|s| s.chain)).len();
+        let (chains, shards) =
+            (nodes.iter().map(chains).sum::<usize>(), sharding.shards(64).count() * copies);
+        assert!(3 * chains <= 2 * shards, "{zones:?}, {bits} bits: {chains} chains for {shards} shards");
+    }
+}
+
+#[test]
 fn ports_are_distinct_and_within_the_range() {
     let nodes =
         lay_out(&machines(3, 3), 8, &Sharding { copies: None, bits: 0, hot: vec![] }, 3, 9000).unwrap();
