@@ -2,28 +2,20 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { cpSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
 import { concat, size, toHex } from "viem";
-import { call, leg, system } from "./contracts.mjs";
+import { FACTORY, call, leg, system } from "./contracts.mjs";
 import { binary, startAnvil } from "./foundry.mjs";
 import { known } from "./known.mjs";
 import { Counter, ask, chainId, eventually, httpUrl, newUser, reached } from "./support.mjs";
-
-const FACTORY = "0x4e59b44847b379578588920cA78FbF26c0B4956C";
-
-/** @param {string} tool @param {string[]} args @param {string} [cwd] */
-async function foundry(tool, args, cwd) {
-  const env = { ...process.env, ETH_RPC_URL: httpUrl(3), ETH_POLL_INTERVAL: "1" };
-  const { stdout } = await promisify(execFile)(binary(tool), args, { cwd, env });
-  return stdout.trim();
-}
+import { runScript } from "./tools/forge-script.mjs";
 
 /** @param {string[]} args */
-const cast = (...args) => foundry("cast", args);
+async function cast(...args) {
+  const env = { ...process.env, ETH_RPC_URL: httpUrl(3), ETH_POLL_INTERVAL: "1" };
+  return (await promisify(execFile)(binary("cast"), args, { env })).stdout.trim();
+}
 
 test("cast deploys, estimates, sends, calls and reads", async () => {
   const { key, address } = await newUser(3);
@@ -62,29 +54,13 @@ known("N305", "cast run replays a plain transfer that follows a transaction from
   });
 });
 
-test("forge script simulates and broadcasts, with CREATE and CREATE2", async (t) => {
-  const project = mkdtempSync(join(tmpdir(), "flotilla-forge-"));
-  t.after(() => rmSync(project, { recursive: true }));
-  cpSync(join(import.meta.dirname, "contracts"), join(project, "src"), { recursive: true });
-  const solc = JSON.stringify(join(import.meta.dirname, "solc.mjs"));
-  writeFileSync(join(project, "foundry.toml"), `[profile.default]\nsolc = ${solc}\noffline = true\n`);
-  const { key, client } = await newUser(3);
+test("forge script simulates and broadcasts, with CREATE and CREATE2, on a network that lacks its factory", async (t) => {
   // Forge insists on the exact bytes of its own CREATE2 factory, so deploy a copy of anvil's.
   const anvil = await startAnvil();
   t.after(anvil.stop);
   /** @type {import("viem").Hex} */
   const factory = (await ask(anvil.url, "eth_getCode", FACTORY, "latest")).result;
   const returnWhatFollows = concat(["0x60", toHex(size(factory)), "0x8060095f395ff3"]);
-  const { contractAddress, blockNumber } = await client.sendTransactionSync({ data: concat([returnWhatFollows, factory]) });
-  // Forge simulates on the newest sealed block.
-  await reached("latest", blockNumber);
-
-  const script = ["script", "src/Deploy.s.sol", "--sig", "run(bytes32)", key, "--rpc-url", httpUrl(3)];
-  const output = await foundry("forge", [...script, "--create2-deployer", `${contractAddress}`, "--private-key", key, "--broadcast"], project);
-
-  assert.match(output, /ONCHAIN EXECUTION COMPLETE & SUCCESSFUL/);
-  for (const name of ["plain", "salted"]) {
-    const address = output.match(new RegExp(`${name}: contract Counter (0x\\w+)`))?.[1] ?? assert.fail(output);
-    assert.equal(await cast("call", address, "count()(uint256)"), "10");
-  }
+  const { contractAddress } = await (await newUser(3)).client.sendTransactionSync({ data: concat([returnWhatFollows, factory]) });
+  await runScript(t, "--create2-deployer", `${contractAddress}`);
 });

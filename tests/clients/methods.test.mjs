@@ -3,7 +3,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { http, keccak256, pad, parseTransaction, toHex } from "viem";
+import { gzipSync } from "node:zlib";
+import { http, keccak256, pad, parseTransaction, toBytes, toHex } from "viem";
 import { FAUCET, calldata, connect, eventually, failure, httpUrl, newCounter, newUser, reached, rpc } from "./support.mjs";
 
 test("a stock viem send takes two requests, and fetches no block", async () => {
@@ -13,6 +14,21 @@ test("a stock viem send takes two requests, and fetches no block", async () => {
     const receipt = await client.sendTransactionSync({ to, data: calldata("add", 1n), type });
     assert.deepEqual([receipt.type, methods.splice(0)], [type ?? "eip1559", ["eth_fillTransaction", "eth_sendRawTransactionSync"]]);
   }
+});
+
+test("`eth_config` names the chain, its genesis, and just the precompiles that run", async () => {
+  const { current, next, last } = await rpc(2, "eth_config");
+  const { hash } = await rpc(2, "eth_getBlockByNumber", "earliest", false);
+  // Gzip ends in its contents' CRC-32 and length.
+  const forkId = toHex(gzipSync(toBytes(hash)).subarray(-8, -4).reverse());
+  assert.deepEqual([current.chainId, current.forkId, current.blobSchedule.max, next, last], [await rpc(2, "eth_chainId"), forkId, 0, null, null]);
+  assert.equal(current.precompiles.P256VERIFY, toHex(0x100, { size: 20 }));
+  const addresses = Object.values(current.precompiles).map(Number).sort((a, b) => a - b);
+  assert.deepEqual(addresses, [...Array.from({ length: 17 }, (_, index) => index + 1), 0x100]);
+  assert.equal(await rpc(2, "eth_call", { to: current.precompiles.ID, data: "0x1234" }), "0x1234");
+  await reached("latest", 1n);
+  const newest = await rpc(2, "eth_getBlockByNumber", "latest", false);
+  assert.equal(await rpc(2, "eth_call", { to: current.systemContracts.HISTORY_STORAGE_ADDRESS, data: pad(newest.number) }), newest.evmHash);
 });
 
 test("a filled transaction keeps what was given, and fails as its estimate would", async () => {

@@ -26,6 +26,21 @@ test("the status page", { skip: noBrowser || noOperator }, async (t) => {
     }
   });
 
+  await t.test("raises no alarm over a link with a round trip of 600 ms", async (inner) => {
+    const { page, health } = await open(inner, GATEWAY);
+    await page.route("**/any", (route) => sleep(600).then(() => route.continue()));
+    await health(/^Healthy/);
+    for (const end = Date.now() + 10_000; Date.now() < end; await sleep(100)) {
+      assert.doesNotMatch(`${await page.getByRole("alert").textContent()}`, /^Unknown/);
+    }
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+
+  await t.test("names dead nodes while the others serve", async () => {
+    await paused("chain-1", () => paused("verifier-1", () => gateway.health(/^Serving\. Down or cut off: verifier-1, chain-1\.$/)));
+    await gateway.health(/^Healthy\.$/);
+  });
+
   await t.test("of a follower says which chains it has searched", async () => {
     await follower.follow(address);
     await follower.page.getByRole("status").getByText("no transactions on the chains held here (1, 2) up to slot").waitFor();

@@ -72,6 +72,10 @@ test("each leg has a numbered row, and the one that failed has its reason", { sk
   const [near, far, { sign }] = [await newCounter(1), await newCounter(3), await newUser(1)];
   const add = (/** @type {number} */ chain, amount = 1n) => leg(chain, { to: chain === 1 ? near : far, data: calldata("add", amount) });
   const overpay = (/** @type {number} */ chain) => leg(chain, { to: FAUCET.address, value: 10n ** 19n });
+  // Its code is the one byte 0xfe.
+  const { contractAddress } = await (await newUser(3)).client.sendTransactionSync({ data: "0x60fe5f5360015ff3" });
+  const invalid = contractAddress ?? assert.fail("it was not deployed");
+  const spent = "failed: it used up its gas, as a lack of gas or an invalid instruction does";
   const undone = "worked, but undone by a caller";
   const [poor, maybePoor] = ["failed: insufficient balance for transfer", "failed: no reason given; the sender may have lacked its 10,000,000,000,000,000,000 wei"];
   /** Legs, their results, and those once there is no trace. @type {[ReturnType<typeof leg>[], string[], string[]?][]} */
@@ -82,7 +86,8 @@ test("each leg has a numbered row, and the one that failed has its reason", { sk
     [[add(1), add(1, 13n)], [undone, "failed: unlucky"], Array(2).fill("one of legs 1 to 2 failed: unlucky")],
     [[add(1), overpay(3)], [undone, poor], [undone, maybePoor]],
     [[add(1), overpay(1), add(1)], [undone, poor, "not reached"], [undone, maybePoor, "not reached"]],
-    [[add(1), leg(3, { to: far, data: calldata("nest", 0n) })], [undone, "failed: out of gas"], [undone, "failed: it used up its gas"]],
+    [[add(1), leg(3, { to: far, data: calldata("nest", 0n) })], [undone, "failed: out of gas"], [undone, spent]],
+    [[add(1), leg(3, { to: invalid, data: "0x01" })], [undone, "failed: invalid opcode: INVALID"], [undone, spent]],
   ];
   let hasTraces = true;
   await page.route("**/any", (route) => (!hasTraces && route.request().postData()?.includes("debug_") ? route.abort() : route.continue()));
@@ -122,11 +127,20 @@ test("it ignores spaces around a hash, and a mistyped one leaves nothing of the 
 test("a phone shows large slot numbers whole", { skip }, async (t) => {
   const { page } = await open(t, GATEWAY);
   await page.setViewportSize({ width: 320, height: 640 });
-  const result = { ...(await rpc(1, "flotilla_getSlot", "latest")), slot: toHex(123_456_789) };
-  await page.route("**/any", (route) => (route.request().postData()?.includes("flotilla_getSlot") ? route.fulfill({ json: { result } }) : route.continue()));
+  const earlier = (/** @type {any} */ call) => (call.params[0]?.startsWith("0x") ? { ...call, params: [toHex(Number(call.params[0]) - gap)] } : call);
+  const gap = 123_456_000;
+  await page.route("**/any", async (route) => {
+    const replies = await (await route.fetch({ postData: JSON.stringify(route.request().postDataJSON().map(earlier)) })).json();
+    for (const { result } of replies) {
+      if (result?.slot) result.slot = toHex(Number(result.slot) + gap);
+      if (result?.sealedSlot !== undefined) Object.assign(result, { sealedSlot: result.sealedSlot + gap, firstBlock: gap });
+    }
+    await route.fulfill({ json: replies });
+  });
   await page.reload();
-  const label = page.getByText(/^123,?456,?789$/).last();
+  const label = page.getByText(/^123,?45\d,?\d{3}$/).last();
   assert.ok(await label.evaluate((it) => it.scrollWidth <= it.clientWidth && it.getBoundingClientRect().right <= 320));
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("a lookup that fails leaves nothing of the last one", { skip }, async (t) => {

@@ -3,6 +3,7 @@
 //! | Path | Holds |
 //! |---|---|
 //! | `config.toml` | the network's parameters and its nodes; written last, so it marks a whole directory |
+//! | `targets.json` | the nodes' metrics ports, for Prometheus |
 //! | `genesis.json` | the accounts of slot 0 |
 //! | `population.json` | the generated users and cold state of slot 0, if there are any |
 //! | `keys/` | each node's identity, the operator's, and the authority that signed them |
@@ -16,6 +17,7 @@
 use crate::{
     files, genesis_file, imported,
     local::LOOPBACK,
+    monitor,
     revocations_file::{contents, read_revocations},
 };
 use alloy_primitives::B256;
@@ -251,6 +253,7 @@ impl ClusterDir {
     }
 
     pub fn save_config(&self, cluster: &Cluster) -> Result<()> {
+        files::publish_json(&self.path.join("targets.json"), &monitor::targets(&cluster.nodes))?;
         files::write(&self.config(), toml::to_string(&self.as_stored(cluster)?)?)
     }
 

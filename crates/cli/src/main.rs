@@ -13,6 +13,7 @@ mod commands;
 mod export_dir;
 mod export_rpc;
 mod files;
+mod foundry;
 mod gateway_url;
 mod genesis_file;
 mod imported;

@@ -79,6 +79,9 @@ pub struct Origin {
     /// The population itself, from a command that has worked it out. It takes the place of the flags that name one.
     #[arg(skip)]
     pub given: Option<Population>,
+    /// The code of the CREATE2 factory, in place of the project's own.
+    #[arg(skip)]
+    pub factory: Option<alloy_primitives::Bytes>,
     /// The network begins under these, and the nodes that `up` starts follow no newer ones.
     #[arg(skip)]
     pub rules: Option<flotilla_protocol::Rules>,
@@ -240,7 +243,7 @@ impl Blueprint<'_> {
             }
             None => Genesis::default(),
         };
-        well_known::add_defaults(&mut genesis)?;
+        well_known::add_defaults(&mut genesis, origin.factory.clone())?;
         let defaults = genesis.alloc.clone();
         for path in &origin.keyless {
             well_known::deploy(&mut genesis, &cluster.params, path)

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use flotilla_machine::{Env, Machine, MemoryState, Status, Unsigned};
 use flotilla_protocol::{
     Account, Chain, Key, Params, RecordHeader, Value,
-    genesis::{Alloc, CREATE2_FACTORY_CODE, Genesis, GenesisAccount},
+    genesis::{Alloc, CREATE2_FACTORY, CREATE2_FACTORY_CODE, Genesis, GenesisAccount},
     recover_signer,
 };
 use serde::Deserialize;
@@ -31,11 +31,13 @@ pub struct Artifact {
 }
 
 /// Fills those of the usual addresses that the genesis leaves empty.
-pub fn add_defaults(genesis: &mut Genesis) -> Result<()> {
+pub fn add_defaults(genesis: &mut Genesis, factory: Option<Bytes>) -> Result<()> {
     let artifacts: BTreeMap<String, Artifact> =
         serde_json::from_str(include_str!("../../../contracts/genesis/compiled.json"))?;
     let compiled = COMPILED.map(|(name, address)| (address, artifacts[name].bytecode.clone()));
-    for (address, code) in compiled.into_iter().chain([(SAFE_FACTORY, CREATE2_FACTORY_CODE)]) {
+    let factories =
+        factory.map(|code| (CREATE2_FACTORY, code)).into_iter().chain([(SAFE_FACTORY, CREATE2_FACTORY_CODE)]);
+    for (address, code) in compiled.into_iter().chain(factories) {
         genesis.alloc.entry(address).or_insert(GenesisAccount::contract(code));
     }
     Ok(())

@@ -104,6 +104,7 @@ fn seeds() -> Vec<Vec<u8>> {
     let tracer = json!({"tracer": "callTracer", "tracerConfig": {"withLog": true}});
     let by_params = [
         (json!([]), "eth_blockNumber eth_newBlockFilter flotilla_getStatus flotilla_getBusiestContracts"),
+        (json!([]), "eth_config flotilla_getSilentNodes"),
         (json!([hash]), "eth_getTransactionReceipt eth_getTransactionByHash eth_getRawTransactionByHash"),
         (json!([hash]), "flotilla_getJournal flotilla_getTransactionStatus"),
         (json!([hash, tracer]), "debug_traceTransaction"),

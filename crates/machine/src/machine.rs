@@ -84,6 +84,11 @@ impl Machine {
         Self::at_fork(SpecId::OSAKA)
     }
 
+    /// With their names in EIP-7910.
+    pub fn precompiles() -> impl Iterator<Item = (&'static str, alloy_primitives::Address)> {
+        Self::new().fork.precompiles.inner().iter().map(|(address, it)| (it.id().name(), *address))
+    }
+
     /// For machines that keep running the same transactions, and so share what they have recovered. No verifier's does.
     pub fn with_recover(recover: Recover) -> Self {
         let mut machine = Self::new();

@@ -123,6 +123,7 @@ pub async fn run(
     } else {
         let copies = sharding.copies.unwrap_or(3);
         layout::choose_roles(&mut machines, copies);
+        let origin = Origin { factory: crate::foundry::factory(), ..origin };
         let blueprint = origin.blueprint()?;
         let mut nodes = layout::lay_out(&machines, blueprint.chains, &sharding, copies, port)?;
         layout::choose_sending_gateways(&mut nodes, 0, full_gateways.into());

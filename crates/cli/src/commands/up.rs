@@ -87,6 +87,9 @@ pub struct Size {
 pub async fn run(mut args: Args) -> Result<()> {
     let interrupted = local::interrupted()?;
     let (dir, exports) = (args.dir.path().display().to_string(), args.exports.take());
+    if !args.dir.holds_cluster() {
+        args.origin.factory = crate::foundry::factory();
+    }
     let mut bridge = if args.origin.bridge { Some(start_bridge(&mut args).await?) } else { None };
     let (mut local, cluster) = start(args).await?;
     let serve = async {

@@ -17,6 +17,15 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(2);
 /// Each takes one of the files that the role needs for its own work.
 const CONNECTIONS: usize = 128;
 
+/// In the format of Prometheus's `file_sd_configs`. Each node's `instance` is its name, so alerts give that.
+pub fn targets(nodes: &[NodeSpec]) -> serde_json::Value {
+    let target = |NodeSpec { name, host, metrics_port, .. }: &NodeSpec| {
+        let address = format!("{host}:{metrics_port}");
+        serde_json::json!({"targets": [address], "labels": {"instance": name}})
+    };
+    nodes.iter().map(target).collect()
+}
+
 /// Must come before the role starts, or the metrics that it registers first go nowhere.
 pub fn install_recorder(spec: &NodeSpec, release: &Release) -> Result<PrometheusHandle> {
     let recorder = PrometheusBuilder::new().install_recorder()?;

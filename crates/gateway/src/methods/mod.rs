@@ -5,6 +5,7 @@ mod activity;
 mod addresses;
 mod blocks;
 mod calls;
+mod config;
 mod evidence;
 mod fanout;
 mod feed;
@@ -26,6 +27,7 @@ mod record_pieces;
 mod revisions;
 mod send_batches;
 mod sends;
+mod silent;
 mod simulate;
 mod subscriptions;
 mod traces;
@@ -88,6 +90,7 @@ pub struct Api {
     suspended: calls::suspend::Suspended,
     filters: filters::Filters,
     polls: polls::Polls,
+    silent: silent::Silent,
     rendered: Arc<blocks::Rendered>,
     part_logs: Arc<log_pages::PartLogs>,
     part_receipts: Arc<receipt_feeds::PartReceipts>,
@@ -309,6 +312,7 @@ impl Api {
             suspended: calls::suspend::Suspended::default(),
             filters: filters::Filters::default(),
             polls: polls::Polls::default(),
+            silent: silent::Silent::default(),
             rendered: Arc::new(sized_cache(RENDERED_BYTES)),
             fanouts: [Reach::Sealed, Reach::Executed]
                 .map(|reach| fanout::Fanout::new(reach, part_logs.clone())),

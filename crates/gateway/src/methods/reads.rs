@@ -62,7 +62,7 @@ pub(super) fn arity(method: &str) -> Option<usize> {
         "eth_getUncleByBlockNumberAndIndex" | "eth_getUncleByBlockHashAndIndex" => 2,
         "eth_getStorageValues" | super::addresses::METHOD | super::payments::METHOD => 2,
         "eth_getHeaderByNumber" | "eth_getHeaderByHash" => 1,
-        "eth_baseFee" => 0,
+        "eth_baseFee" | "eth_config" | "flotilla_getSilentNodes" => 0,
         "eth_getUncleCountByBlockNumber" | "eth_getUncleCountByBlockHash" => 1,
         "eth_getBalance" | "eth_getTransactionCount" | "eth_getCode" | "flotilla_getRecord" => 2,
         "eth_getBlockByNumber" | "eth_getBlockByHash" | "debug_traceTransaction" => 2,
@@ -301,6 +301,7 @@ impl Api {
                 .await
                 .and(self.mirror.source.check_current())
                 .map(|()| Json::of(&false)),
+            "eth_config" => self.config(chain?),
             "eth_mining" => Ok(Json::of(&false)),
             "eth_coinbase" => {
                 self.mirror.catch_up().await?;
@@ -359,6 +360,7 @@ impl Api {
             "eth_uninstallFilter" => self.uninstall_filter(params),
 
             "flotilla_getStatus" => self.network_status().await,
+            "flotilla_getSilentNodes" => self.silent_nodes().await,
             "flotilla_getBusiestContracts" => self.busiest_contracts().await,
             "flotilla_getSlot" => self.slot(params).await,
             "flotilla_getRecord" => self.record(params).await,

@@ -5,9 +5,7 @@ use crate::error::RpcError;
 pub fn not_found(method: &str) -> RpcError {
     let advice = match method {
         "eth_getProof" => ": state is not in Ethereum's trie, so use flotilla_getProof",
-        "eth_config" | "eth_capabilities" => {
-            ": use flotilla_getStatus, flotilla_getSlot and flotilla_getGenesis"
-        }
+        "eth_capabilities" => ": use flotilla_getStatus, flotilla_getSlot and flotilla_getGenesis",
         "txpool_content" | "txpool_contentFrom" | "txpool_status" => {
             ": there is no public pool, so use flotilla_getTransactionStatus"
         }

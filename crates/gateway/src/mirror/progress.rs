@@ -131,7 +131,8 @@ impl Progress {
         if !is_current {
             return Some(stall(STALE, age));
         }
-        let allowed = Duration::from_millis(params.slot_ms * FINALITY_DEPTH) + GRACE;
+        // One slot for finality's pace, and one for this node to verify the record.
+        let allowed = Duration::from_millis(2 * params.slot_ms) + GRACE;
         (waited > allowed).then(|| stall("this follower has had no new final slot from its gateway", waited))
     }
 
@@ -153,6 +154,17 @@ mod tests {
             progress.has_seen_progress
         });
         assert_eq!(seen, [false, false, true, false]);
+    }
+
+    /// Finality goes on for four slots after the verifiers have stopped.
+    #[test]
+    fn a_follower_shows_any_outage_within_20_s() {
+        let (params, last_final) = (Params::default(), Instant::now());
+        let stall =
+            |waited| Progress::new(last_final).follower_stall(&params, true, waited, last_final + waited);
+        let slot = Duration::from_millis(params.slot_ms);
+        assert_eq!(stall(2 * slot), None);
+        assert!(stall(Duration::from_secs(19) - slot * FINALITY_DEPTH as u32).is_some());
     }
 
     #[test]

@@ -39,19 +39,36 @@ impl Attendance {
         present.map(|(name, (_, release))| (name, release))
     }
 
-    /// The `expected` nodes count even while they are down.
-    pub fn releases(&self, rules: Rules, expected: &[String]) -> Releases {
+    /// The roster's [`JUDGES`] count even while they are down.
+    pub fn releases(&self, rules: Rules, roster: &[(String, Role)]) -> Releases {
         let nodes = BTreeMap::from_iter(self.present().map(|(name, it)| (name.clone(), it.clone())));
-        let absent = Vec::from_iter(expected.iter().filter(|name| !nodes.contains_key(*name)).cloned());
-        let is_complete = absent.is_empty() && Instant::now() >= self.complete_at;
-        let agreed = nodes.values().map(|release| release.rules).min().filter(|_| is_complete);
-        Releases { rules, agreed, nodes, absent }
+        let unheard = || roster.iter().filter(|(name, _)| !nodes.contains_key(name));
+        let absent =
+            Vec::from_iter(unheard().filter(|(_, role)| JUDGES.contains(role)).map(|it| it.0.clone()));
+        let is_complete = Instant::now() >= self.complete_at;
+        let silent = is_complete.then(|| unheard().map(|it| it.0.clone()).collect());
+        let agreed =
+            nodes.values().map(|release| release.rules).min().filter(|_| is_complete && absent.is_empty());
+        Releases { rules, agreed, nodes, absent, silent }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn roster() -> [(String, Role); 3] {
+        [Role::Builder, Role::Gateway, Role::Chain].map(|role| (role.to_string(), role))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_new_leader_calls_no_node_silent() {
+        let mut attendance = Attendance::new(Duration::ZERO);
+        assert_eq!(attendance.releases(Rules::V1, &roster()).silent, None);
+        tokio::time::advance(ROUND).await;
+        attendance.hear("builder", Release::this(), Duration::ZERO);
+        assert_eq!(attendance.releases(Rules::V1, &roster()).silent.unwrap(), ["gateway", "chain"]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn rules_are_agreed_only_when_every_expected_node_and_every_other_that_runs_knows_them() {
@@ -61,7 +78,7 @@ mod tests {
             for &(name, rules) in heard {
                 attendance.hear(name, Release { version: String::new(), rules }, Duration::ZERO);
             }
-            attendance.releases(Rules::V1, &["builder".into(), "gateway".into()]).agreed
+            attendance.releases(Rules::V1, &roster()).agreed
         };
         let upgraded = [("builder", Rules::V2), ("gateway", Rules::V2)];
         assert_eq!(round(Duration::ZERO, &upgraded).await, None, "others may not have found this leader");

@@ -27,9 +27,9 @@ impl Voter {
         self.log.roster().with_role_in(&self.roll(), role)
     }
 
-    /// The nodes that a change of rules waits for, even while they are down.
-    pub fn judges(&self) -> Vec<String> {
-        JUDGES.into_iter().flat_map(|role| self.with_role(role)).map(|node| node.name).collect()
+    pub fn names_and_roles(&self) -> Vec<(String, Role)> {
+        let nodes = JUDGES.into_iter().chain([Role::Chain]).flat_map(|role| self.with_role(role));
+        nodes.map(|node| (node.name, node.role)).collect()
     }
 
     /// Wakes those that wait for a change.

@@ -84,6 +84,9 @@ pub struct Releases {
     pub nodes: BTreeMap<String, Release>,
     /// The others that a change of rules waits for.
     pub absent: Vec<String>,
+    /// All on the roster that it has not heard lately. `None` while it is too new to know.
+    #[serde(default)]
+    pub silent: Option<Vec<String>>,
 }
 
 /// Linearizable.

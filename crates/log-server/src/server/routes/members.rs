@@ -22,9 +22,9 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
             voter.lead(|_, _| *voter.archived_revocations.lock())
         })
         .add(None, |voter, _, GetReleases| async move {
-            let expected = voter.judges();
+            let roster = voter.names_and_roles();
             let rules = voter.feed.read(|ledger| ledger.rules());
-            voter.lead(|presence, _| presence.attendance.releases(rules, &expected))
+            voter.lead(|presence, _| presence.attendance.releases(rules, &roster))
         })
         .0
 }
