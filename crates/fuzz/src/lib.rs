@@ -8,7 +8,9 @@ mod cluster;
 mod files;
 #[path = "../../verifier/tests/records/fixture.rs"]
 mod fixture;
+mod frames;
 mod messages;
+mod outside;
 mod records;
 mod rpc;
 mod socket;
@@ -28,6 +30,14 @@ pub const TARGETS: &[Target] = &[
     records::WITNESS,
     records::SEGMENT,
     records::ROOTS,
+    frames::SHARES,
+    frames::STREAM_RECORDS,
+    frames::ACKS,
+    frames::EXTRACT,
+    outside::PUBLISHED_SLOT,
+    outside::PROGRESS,
+    outside::DUMP,
+    outside::NONCE_KEY,
     archive::ARCHIVED_RECORD,
     archive::ANCHOR,
     archive::SNAPSHOT,

@@ -3,13 +3,13 @@
 use crate::{
     Target, choose, choosing,
     cluster::{self, CLUSTER, RUNTIME},
-    records::FIXTURE,
+    frames::FRAME,
 };
 use flotilla_load::traffic::Generated;
-use flotilla_log_server::testing::{is_raft_message, made_up_frame, sample_raft_messages, sample_requests};
+use flotilla_log_server::testing::{is_raft_message, sample_raft_messages, sample_requests};
 use flotilla_net::{CallError, OrderedStream, Peer, Refusal, Signal, tagged, testing};
 use flotilla_protocol::{
-    Key, RecordHeader, Shard, Slot, Tip,
+    Key, Shard, Slot,
     rpc::{
         Request,
         builder::{Down, Lane, Open, Submission, Up},
@@ -156,10 +156,7 @@ fn stream_seeds() -> Vec<Vec<u8>> {
 /// True requests, since a fuzzer would seldom guess the names of their fields.
 fn message_seeds() -> Vec<Vec<u8>> {
     let params = cluster::params();
-    let mut tip = Tip::open(RecordHeader::genesis(&params).child(0, 0), params.chains);
-    let parts =
-        params.all_chains().iter().zip(&FIXTURE.parts).map(|(chain, part)| (chain, part.encode().1.0));
-    let frame = made_up_frame(&mut tip, 1, 0, parts);
+    let frame = &*FRAME;
     let hash = frame.header.hash();
     let chains = params.all_chains();
     let chain = chains.iter().next().expect("there are chains");
@@ -181,7 +178,7 @@ fn message_seeds() -> Vec<Vec<u8>> {
         Vec::from_iter(routes.map(|route| choosing(route, &request)))
     };
     let transfers = ["chain.pin", "chain.slice"].map(|method| (method, tagged::encode(&transfer)));
-    requests.into_iter().chain(transfers).chain(sample_requests(&frame)).flat_map(routed).collect()
+    requests.into_iter().chain(transfers).chain(sample_requests(frame)).flat_map(routed).collect()
 }
 
 /// Has the fields of both requests by which a shard is copied. Each skips the other's.

@@ -28,7 +28,9 @@ pub const PART: Target = Target {
         let (part, changes, outline) =
             (stored.decode(), stored.decode_changes(), stored.outline_with_reads());
         assert_eq!((outline.is_ok(), stored.outline().is_ok()), (part.is_ok(), part.is_ok()));
+        let (signed, _) = (stored.decode_signed(), stored.decode_senders());
         let (Ok(part), Ok(outline)) = (part, outline) else { return false };
+        assert_eq!(signed.map(|signed| signed.changes).as_ref(), Ok(&part.changes));
         assert_eq!(changes, Ok((part.chain, part.changes.clone())));
         assert_eq!((&outline.changes, &outline.dropped), (&part.changes, &part.dropped));
         assert_eq!(outline.entries.len(), part.entries.len());
