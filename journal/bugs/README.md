@@ -584,6 +584,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [Popular contracts were taken for storms (in part)](popular-contracts-taken-for-storms.md)
 - [A stopping gateway could drop committed receipts](stopping-gateway-drops-receipts.md)
 - [A test of relief raced the gateway's way round a cut](relief-test-raced-the-relay.md)
+- [N1064: a history server went on giving slots that a restore had given up](N1064-history-serves-given-up-slots.md)
 - [N1071: `plan` gave some chain machines twice the others' state](N1071-uneven-shards.md)
 - [N1073: a gateway that was cut off from the log's leader stayed ready](N1073-ready-without-the-leader.md)
 - [N1075: the simulation called a right refusal needless](N1075-a-resend-outran-its-sender.md)
