@@ -2,16 +2,12 @@
 
 use super::{os, run, scenario::SURGE, world::World};
 use flotilla_load::{
-    history::{FaultNote, HistoryError, Item, Outcome, Reader, Sent},
+    history::{Answer, FaultNote, Item, Outcome, Resend, Sent},
     report::Second,
 };
 use flotilla_log::{GetFinalSlot, Status};
 use flotilla_protocol::{FINALITY_DEPTH, cluster::Role};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::Path,
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const INTERVAL: Duration = Duration::from_millis(100);
@@ -96,26 +92,28 @@ pub fn needless_refusal(series: &[Second], faults: &[FaultNote], outrun: &[Sent]
 
 /// The sends that were rightly refused because the generator's own resend of other bytes had used their nonce. Its
 /// senders reuse a refused nonce, and do not hear of resends.
-pub fn outrun_by_resends(history: &Path) -> Result<Vec<Sent>, HistoryError> {
-    let (mut sends, mut refused, mut resent) = (BTreeMap::new(), BTreeSet::new(), BTreeSet::new());
-    for item in Reader::open(history)?.items()? {
+pub fn outrun_by_resends(items: impl IntoIterator<Item = Item>) -> Vec<Sent> {
+    let (mut sends, mut keys) = (BTreeMap::new(), BTreeMap::new());
+    let (mut refusals, mut resends) = (Vec::new(), Vec::new());
+    for item in items {
         match item {
             Item::Sent(sent) => _ = sends.insert(sent.id, sent),
-            Item::Answer(answer) if answer.outcome.says_nonce_is_used() => _ = refused.insert(answer.id),
-            Item::Resend(resend) if matches!(resend.outcome, Outcome::Receipt(_)) => {
-                _ = resent.insert(resend.id)
+            Item::Terms { id, key, .. } => _ = keys.insert(id, key),
+            Item::Answer(Answer { id, at, outcome: outcome @ Outcome::Refused(_), .. }) => {
+                refusals.extend(outcome.says_nonce_is_used().then_some((id, at)))
+            }
+            Item::Resend(Resend { id, asked, outcome: Outcome::Receipt(_), .. }) => {
+                resends.push((id, asked.start))
             }
             _ => {}
         }
     }
-    let nonce = |sent: &Sent| (sent.signer, sent.home, sent.nonce);
-    let is_outrun = |sent: &&Sent| {
-        resent
-            .iter()
-            .filter_map(|id| sends.get(id))
-            .any(|other| other.id != sent.id && nonce(other) == nonce(sent))
-    };
-    Ok(refused.iter().filter_map(|id| sends.get(id)).filter(is_outrun).copied().collect())
+    let nonce =
+        |id| sends.get(id).map(|it| (it.signer, it.home, keys.get(id).copied().unwrap_or(0), it.nonce));
+    let outrun = refusals.iter().filter(|(id, refused)| {
+        resends.iter().any(|(other, began)| other != id && began <= refused && nonce(other) == nonce(id))
+    });
+    outrun.filter_map(|(id, _)| sends.get(id)).copied().collect()
 }
 
 /// Waits until every node is ready, a further slot is final, and every chain node has stored it.

@@ -16,7 +16,7 @@ use anyhow::{Result, anyhow};
 use flotilla_check::{Evidence, Failure, Findings, Gateways, Method, Occurrences};
 use flotilla_load::{
     Traffic,
-    history::{self, Item, Writer},
+    history::{self, Item, Reader, Writer},
     report::Report,
     run::Options,
 };
@@ -60,6 +60,9 @@ pub struct Twists {
     /// Give every seed a surge that overloads the machines of this role
     #[arg(long, value_name = "ROLE", conflicts_with_all = ["provoke", "finale"], value_parser = role)]
     slow: Option<Role>,
+    /// Give every seed a surge in which frames overlap and conflict, and no fault
+    #[arg(long, conflicts_with_all = ["provoke", "finale", "slow"])]
+    overlap: bool,
     /// Plant this bug in the nodes, to see whether seeds fail
     #[arg(long, value_name = "BUG", value_parser = planted::named)]
     plant: Option<flotilla_probe::Bug>,
@@ -73,7 +76,8 @@ fn role(name: &str) -> serde_json::Result<Role> {
 }
 
 impl Twists {
-    pub const CALM: Self = Self { provoke: None, finale: None, slow: None, plant: None, calm: true };
+    pub const CALM: Self =
+        Self { provoke: None, finale: None, slow: None, overlap: false, plant: None, calm: true };
 
     /// As arguments.
     pub fn words(self) -> impl Iterator<Item = String> {
@@ -81,7 +85,8 @@ impl Twists {
         let finale = self.finale.map(|finale| format!("--finale={finale:?}"));
         let slow = self.slow.map(|role| format!("--slow={role}"));
         let plant = self.plant.map(|bug| format!("--plant={bug:?}"));
-        [provoke, finale, slow, plant, self.calm.then(|| "--calm".into())].into_iter().flatten()
+        let (overlap, calm) = (self.overlap.then(|| "--overlap".into()), self.calm.then(|| "--calm".into()));
+        [provoke, finale, slow, overlap, plant, calm].into_iter().flatten()
     }
 }
 
@@ -109,14 +114,14 @@ impl fmt::Display for Summary {
 }
 
 /// Writes the [`Summary`] to standard output, and ends the process.
-pub fn simulate(seed: u64, Twists { provoke, finale, slow, plant, calm }: Twists) -> ! {
+pub fn simulate(seed: u64, Twists { provoke, finale, slow, overlap, plant, calm }: Twists) -> ! {
     let scenario = match (provoke, finale, slow) {
         (Some(bug), ..) => Scenario::provoking(bug, seed),
         (_, Some(finale), _) => Scenario::ending_in(finale, seed),
         (.., Some(role)) => Scenario::overloading(role, seed),
         _ if calm => Scenario::calm(seed),
         // Few drawn seeds have frames that both overlap and conflict.
-        _ if plant == Some(flotilla_probe::Bug::SkippedRefresh) => Scenario::overlapping(seed),
+        _ if overlap || plant == Some(flotilla_probe::Bug::SkippedRefresh) => Scenario::overlapping(seed),
         _ => Scenario::draw(seed),
     };
     os::boot(seed, scenario.wake, "clients", CLIENTS);
@@ -193,8 +198,8 @@ async fn run(scenario: Scenario) -> Result<Summary> {
     let note = |item| if let Item::Fault(note) = item { Some(note) } else { None };
     let notes: Vec<_> = faults.into_iter().filter_map(note).collect();
     summary.reached.extend(notes.iter().map(|note| note.kind.clone()).chain(changes));
-    let refusal =
-        invariants::needless_refusal(&report.series, &notes, &invariants::outrun_by_resends(&file)?);
+    let outrun = invariants::outrun_by_resends(Reader::open(&file)?.items()?);
+    let refusal = invariants::needless_refusal(&report.series, &notes, &outrun);
     summary.failures.extend(refusal.map(|example| ("needless-refusal".into(), example)));
     if let Err(failure @ (Failure::Gaps | Failure::NothingJudged)) = findings.verdict() {
         summary.failures.insert("unjudged".into(), failure.to_string());
