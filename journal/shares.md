@@ -15,7 +15,7 @@ A bare probe there gave 12 / 36 ms (p50 / p99) for that pattern, and 5.6 / 24 fo
 | The two syncs | The body's starts a hop before the entry comes, and the journal holds the entry back until it ends. The leader sends the entry on meanwhile. They still follow each other by as much as a sync outlasts a hop. | One file for both would mix records that are deleted by snapshot and by slot. Writing both at once needs a rule at recovery that drops entries, and a lost file of bodies would then undo commits. |
 | A follower lacks a body | It waits for shares or for news of the commit, and only then asks. So a slow voter gets no extra bytes while the others carry the log. The leader sends the body on its own connection. | Fetching at once would load the leader's link just when links are slow. Dialling the leader needs a connection that Raft does not. |
 | The leader lacks one of an old entry | Each append to the disk carries how far the log is known to be committed, and a restarted leader tells its followers. | Letting followers take any entry whose body the leader lacks, which was [N820](bugs/N820-damaged-body-waives-its-entry.md). |
-| Full disks | A needed voter uses half of its reserve, after waiting 0.5 s for the others. | Refusing would leave a frame's entry in front of the seals and of the `Archived` entries that free the disk. |
+| Full disks | A needed voter uses its reserve, after waiting 0.5 s for the others. Half was [too little](bugs/N1172-full-disks-stop-seals-again.md). | Refusing would leave a frame's entry in front of the seals and of the `Archived` entries that free the disk. |
 | Followers | Four shares of five, and two cutters. | One pusher is a particular voter to wait for. Two cost 2 times the bytes, and shares 1.33. |
 | Small bodies | Whole under 12 KiB: 5 calls for 25, and a hop less. At 500 a second that is at most 30 MB/s. | |
 | The order | The builder still proposes, but at once, and the leader holds the proposal in a fair line. So retries and answers are as before. | Proposing from the shares alone saves 2.5 KB a frame, and needs another way to answer. |

@@ -587,4 +587,6 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1064: a history server went on giving slots that a restore had given up](N1064-history-serves-given-up-slots.md)
 - [N1071: `plan` gave some chain machines twice the others' state](N1071-uneven-shards.md)
 - [N1073: a gateway that was cut off from the log's leader stayed ready](N1073-ready-without-the-leader.md)
+- [N1171: a refill synced eight bodies at a time](N1171-a-refill-synced-eight-bodies-at-a-time.md)
+- [N1172: log disks that filled suddenly stopped seals again](N1172-full-disks-stop-seals-again.md)
 - [N1075: the simulation called a right refusal needless](N1075-a-resend-outran-its-sender.md)

@@ -55,7 +55,7 @@ pub(super) struct Store {
 #[derive(Clone, Copy)]
 pub(super) enum Need {
     Usual,
-    /// An entry cannot commit without it, and holds up all others. It may use half of the reserve.
+    /// An entry cannot commit without it, and holds up all others. It may use the reserve, but for a little that Raft needs.
     Quorum,
 }
 
@@ -205,7 +205,7 @@ impl Store {
         let (bytes, free) = (body.packed.len() as u64, self.free_bytes.load(Relaxed));
         let fits = match need {
             Need::Usual => !self.is_full(),
-            Need::Quorum => free >= self.reserve_bytes / 2,
+            Need::Quorum => free.saturating_sub(bytes) >= self.reserve_bytes / 16,
         };
         {
             let index = &mut *self.index.lock();

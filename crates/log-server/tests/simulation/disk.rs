@@ -131,7 +131,7 @@ impl Disk for SimDisk {
     }
 
     fn free_bytes(&self) -> Io<u64> {
-        self.after(0, |disk| Some(if disk.nearly_full { 0 } else { u64::MAX }))
+        self.after(0, |disk| Some(if disk.nearly_full { 100 << 20 } else { u64::MAX }))
     }
 
     fn stamp(&self) -> Io<B256> {

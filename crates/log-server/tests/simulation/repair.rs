@@ -77,6 +77,28 @@ fn an_emptied_node_is_not_ready_until_it_has_every_frame_so_all_can_be_replaced_
     assert!(runs.iter().any(Option::is_some));
 }
 
+#[test]
+fn a_refill_stores_many_bodies_with_each_sync() {
+    let runs = for_seeds(seeds(0..12), async |dice| {
+        let (mut world, mirror) = (calm_world(dice, 1).await?, Name::from("log-3"));
+        // Without verifiers, the frames that it has yet to fetch stay unfinal.
+        (0..3).for_each(|number| world.cut_power(&format!("verifier-{number}").into()));
+        sleep(Duration::from_secs(20)).await;
+        (0..2).for_each(|number| world.cut_power(&format!("builder-{number}").into()));
+        world.disks[&mirror].lock().lag_ms = 300;
+        world.start(&mirror);
+        let mut stored = Vec::new();
+        for _ in 0..100 {
+            stored.push(world.stored_on(&mirror).len());
+            sleep(Duration::from_millis(100)).await;
+        }
+        // A frame has one or two transactions.
+        assert!(stored.windows(2).any(|pair| pair[1] > pair[0] + 50), "{stored:?}");
+        Some(())
+    });
+    assert!(runs.iter().any(Option::is_some));
+}
+
 /// For each of the first transactions, the log nodes whose disks have it.
 fn holders(world: &World, transactions: u64) -> Vec<Vec<&Name>> {
     let stored = Vec::from_iter(world.disks.keys().map(|name| (name, world.stored_on(name))));

@@ -83,7 +83,11 @@ impl World {
                 .map(|node| (node.name.as_str().into(), Arc::default()))
                 .collect(),
             operator: LogClient::new(&net.connect(Caller::operator()), cluster.clone()),
-            tuning: Tuning { segment_bytes: 8 << 10, snapshot_entries: dice.pick(entries), reserve_bytes: 1 },
+            tuning: Tuning {
+                segment_bytes: 8 << 10,
+                snapshot_entries: dice.pick(entries),
+                ..Tuning::default()
+            },
             oracle: Oracle::default(),
             running: BTreeMap::new(),
             ready: BTreeMap::new(),

@@ -11,14 +11,20 @@ use flotilla_log::{
 };
 use flotilla_protocol::cluster::Role;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::sleep;
+use tokio::{sync::Semaphore, time::sleep};
 
-const PARALLEL_REPAIRS: usize = 8;
+const PARALLEL_FETCHES: usize = 8;
+/// More bodies may share a sync, up to this many and about this many bytes.
+const MOST_REPAIRS: usize = 128;
+const UNSYNCED_BYTES: usize = 4 << 20;
 
 impl Keeper {
     pub(super) async fn repair_all(&self, missing: Vec<&FrameRef>) -> Result<bool, Error> {
-        let repairs: Vec<_> = missing.into_iter().map(|frame| self.repair(frame)).collect();
-        let repaired: Vec<_> = stream::iter(repairs).buffer_unordered(PARALLEL_REPAIRS).try_collect().await?;
+        let largest = missing.iter().fold(1, |most, frame| most.max(frame.bytes as usize));
+        let at_once = (UNSYNCED_BYTES / largest).clamp(PARALLEL_FETCHES, MOST_REPAIRS);
+        let fetches = Semaphore::new(PARALLEL_FETCHES);
+        let repairs: Vec<_> = missing.into_iter().map(|frame| self.repair(frame, &fetches)).collect();
+        let repaired: Vec<_> = stream::iter(repairs).buffer_unordered(at_once).try_collect().await?;
         Ok(!repaired.contains(&false))
     }
 
@@ -39,9 +45,10 @@ impl Keeper {
         fetched
     }
 
-    async fn repair(&self, frame: &FrameRef) -> Result<bool, Error> {
-        let store = &self.shelves.store;
+    async fn repair(&self, frame: &FrameRef, fetches: &Semaphore) -> Result<bool, Error> {
+        let (store, turn) = (&self.shelves.store, fetches.acquire().await);
         if store.holds(&frame.hash) {
+            drop(turn);
             store.await_synced(&frame.hash).await;
             return Ok(true);
         }
@@ -50,6 +57,7 @@ impl Keeper {
         }
         match self.fetch(frame).await {
             Ok(body) => {
+                drop(turn);
                 metrics::counter!("flotilla_log_repaired_bodies_total").increment(1);
                 Ok(store.put(body).await.is_ok())
             }
