@@ -7,6 +7,7 @@ use crate::{
     store::{Existing, Store},
 };
 use bytes::Bytes;
+use std::ops::Range;
 
 pub struct Folder(Store);
 
@@ -22,6 +23,11 @@ impl Folder {
 
     pub async fn get(&self, name: &str) -> Result<Bytes, ArchiveError> {
         self.0.read_whole(&name.into()).await
+    }
+
+    /// A range that passes the object's end comes back short.
+    pub async fn read(&self, name: &str, range: Range<u64>) -> Result<Bytes, ArchiveError> {
+        self.0.read(&name.into(), range).await
     }
 
     /// `None` only if the store says that it has none.

@@ -4,7 +4,6 @@
 //! does. So it takes a gateway's word only for the genesis, and for which valid records are final. A slot is stored in
 //! one synced batch, and served only after that. The gateway's own methods serve the [`Store`].
 
-mod parties;
 mod proof;
 mod state;
 mod store;

@@ -355,11 +355,8 @@ impl History for Store {
 
     fn locate(&self, Sought { chain, hash, through, .. }: Sought) -> Result<Sighting, HistoryError> {
         let key = key(chain, &[&hash[..]]);
-        let mut drops = self.drops.prefix(&key).map(value).collect::<Result<Vec<Location>, _>>()?;
-        drops.retain(|location| location.slot <= through);
-        let entry = get::<Location>(&self.hashes, &key)?.filter(|location| location.slot <= through);
-        let count = drops.len().try_into().unwrap_or(u16::MAX);
-        Ok(Sighting { location: entry.or(drops.first().copied()), drops: count, is_unproved: false })
+        let drops = self.drops.prefix(&key).map(value).collect::<Result<_, _>>()?;
+        Ok(flotilla_index::sighting(get(&self.hashes, &key)?, drops, through))
     }
 
     fn listings(&self, address: Address, first: &Listing, most: usize) -> Result<Vec<Listing>, HistoryError> {

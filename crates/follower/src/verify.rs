@@ -1,7 +1,8 @@
 //! Checks one record, and stores it if it is right.
 
-use crate::{Error, Follower, parties::replay_listing, proof::SUBTREE_BITS, state::ChainState};
+use crate::{Error, Follower, proof::SUBTREE_BITS, state::ChainState};
 use flotilla_gateway::FinalHeader;
+use flotilla_index::{Replayed, replay_listing};
 use flotilla_protocol::{Chain, ChainRoots, Record, RecordHeader, broken_link};
 use flotilla_trie::prefix;
 use flotilla_verifier::{Block, Fault, Invalid, RootPair};
@@ -34,7 +35,8 @@ impl Follower {
         let store = &self.store;
         let replay = |state: &mut ChainState| {
             let witnessed = state.apply(store, Block::decode(record, state.chain).map_err(invalid)?)?;
-            let (links, listings, payments) = replay_listing(store, header, &witnessed).map_err(invalid)?;
+            let Replayed { links, listings, payments } =
+                replay_listing(&store.scope.params, header, &witnessed).map_err(invalid)?;
             let RootPair { before, after } = published[state.chain.index()];
             if (before, after) != (witnessed.roots.before, witnessed.roots.after) {
                 return Err(wrong(Wrong::Roots(state.chain)));
@@ -42,7 +44,7 @@ impl Follower {
             let writes = witnessed.block.accesses.all().iter().filter(|access| access.write.is_some());
             let written = BTreeSet::from_iter(writes.map(|access| prefix(&access.path, SUBTREE_BITS)));
             let mut rows = store.rows(slot, &witnessed.block)?;
-            rows.extend(listings);
+            rows.extend(listings.iter().map(|(party, listing)| store.listing_row(*party, listing)));
             rows.extend(state.subtree_rows(store, slot, written));
             Ok(((state.chain, links), (rows, payments)))
         };

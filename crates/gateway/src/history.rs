@@ -3,7 +3,7 @@
 //! Its ledger holds no slots, so every read goes to the store. The slot after the newest counts as open and empty.
 
 use crate::{Error, clients::Quotas, methods::Api, mirror::Mirror, rpc, workers::Workers};
-use alloy_primitives::{Address, TxHash, U256};
+use alloy_primitives::{Address, B256, TxHash, U256};
 use flotilla_protocol::{
     Chain, ChainRoots, ChainSet, Key, Params, RecordHash, RecordHeader, Slot, Value,
     rpc::shard::{Sighting, Sought, StoredPart},
@@ -23,13 +23,32 @@ pub struct FinalHeader {
 }
 
 /// A transaction in one chain's block.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub hash: TxHash,
     pub chain: Chain,
     pub slot: Slot,
     pub frame: u32,
     pub rank: u32,
+}
+
+/// Which blocks a log filter may match.
+pub struct LogSearch {
+    pub chains: ChainSet,
+    /// There is at least one, and none is genesis.
+    pub slots: RangeInclusive<Slot>,
+    /// For a log's address and then each of its topics, the words that it may be, in order. None means any.
+    pub words: Vec<Vec<B256>>,
+    /// The answer has no more slots than this, which is not zero.
+    pub most: usize,
+}
+
+/// The answer to a [`LogSearch`] for its slots up to `through`, which are at least one. No other block of those matches.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Candidates {
+    /// In order.
+    pub blocks: Vec<(Slot, ChainSet)>,
+    pub through: Slot,
 }
 
 /// Coin or an ERC-20 token that went from one address to another.
@@ -96,6 +115,10 @@ pub trait History: Send + Sync + 'static {
     fn locate(&self, sought: Sought) -> Result<Sighting, HistoryError>;
     /// An address's transactions from the place of `first` on: newest first, and then by chain.
     fn listings(&self, address: Address, first: &Listing, most: usize) -> Result<Vec<Listing>, HistoryError>;
+    /// `None` if no index helps with the first of those slots, so that its blocks must be read.
+    fn candidates(&self, _: &LogSearch) -> Result<Option<Candidates>, HistoryError> {
+        Ok(None)
+    }
     /// On all its chains.
     fn payments(&self, slot: Slot) -> Result<Arc<SlotPayments>, HistoryError>;
 }

@@ -31,7 +31,8 @@ mod workers;
 
 pub use follow::Events;
 pub use history::{
-    FinalHeader, History, HistoryError, Listing, Payment, PaymentCache, SlotPayments, serve_history,
+    Candidates, FinalHeader, History, HistoryError, Listing, LogSearch, Payment, PaymentCache, SlotPayments,
+    serve_history,
 };
 pub use methods::GenesisFiles;
 pub use rpc::serve_bounded;

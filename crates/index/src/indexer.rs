@@ -3,34 +3,32 @@
 //! It needs no genesis, and believes the exports. A [reader](crate::Reader) holds each slot to the archive.
 
 use crate::{
-    Error, Index, Result, replay_payments,
-    store::{Entry, Origin},
+    Error, Index, Replayed, Result,
+    error::unless_lost,
+    merge::Merger,
+    replay_listing,
+    rows::{Party, Rows},
+    store::Origin,
 };
 use flotilla_exports::{Exports, Feed};
 use flotilla_gateway::Payment;
 use flotilla_protocol::Slot;
 use flotilla_verifier::{Export, Witnessed};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, convert::Infallible, thread, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, thread, time::Duration};
+use tokio::sync::watch;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Indexer {
-    index: Index,
+    index: Arc<Index>,
     feed: Feed,
     next: Slot,
     /// That of the slot before, unless the index lacks it.
     last: Option<Origin>,
     /// Slots up to this one may be indexed already.
     found: Slot,
-}
-
-/// `None` for what must be written again.
-fn unless_lost<T>(read: Result<T>) -> Result<Option<T>> {
-    match read {
-        Err(error) if error.is_loss() => Ok(None),
-        read => read.map(Some),
-    }
+    from: Option<Slot>,
 }
 
 impl Indexer {
@@ -39,7 +37,7 @@ impl Indexer {
         let newest = index.newest()?;
         let next = from.or(newest).map_or_else(|| index.runtime.block_on(exports.first()), Ok)?;
         let (feed, found) = (Feed::new(exports, index.runtime.clone()), newest.unwrap_or(0));
-        let mut indexer = Self { index, feed, next, last: None, found };
+        let mut indexer = Self { index: index.into(), feed, next, last: None, found, from };
         indexer.go_to(next).map(|()| indexer)
     }
 
@@ -51,9 +49,17 @@ impl Indexer {
 
     /// Blocks until an export that it needs is gone for good, or needs a newer release. `reached` hears each slot.
     pub fn run(mut self, mut reached: impl FnMut(Slot)) -> Result<Infallible> {
+        let (indexed, head) = watch::channel(0);
+        Merger::new(self.index.clone()).spawn(head, self.from);
         loop {
             match self.step() {
-                Ok(()) => reached(self.next - 1),
+                Ok(()) => {
+                    // The runs that an older slot would need may have been merged and deleted.
+                    if self.next > self.found {
+                        indexed.send_replace(self.next - 1);
+                    }
+                    reached(self.next - 1);
+                }
                 Err(error @ (Error::Exports(_) | Error::Format(..))) => return Err(error),
                 Err(error) => {
                     tracing::warn!(%error, "cannot index");
@@ -87,8 +93,11 @@ impl Indexer {
         if self.next > self.found {
             return Ok(None);
         }
-        let read =
-            self.index.entry(self.next).and_then(|it| self.index.rows::<Payment>(&it).map(|_| it.origin));
+        let read = self.index.entry(self.next).and_then(|entry| {
+            let origin = entry.origin;
+            self.index.rows::<Payment>(&entry)?;
+            self.index.check(&entry.into_run()).map(|()| origin)
+        });
         Ok(unless_lost(read)?.filter(|origin| self.follows(origin)))
     }
 
@@ -109,15 +118,23 @@ impl Indexer {
     fn add(&self, export: &Export) -> Result<Origin> {
         let found = Mutex::new(BTreeMap::new());
         let replay = |witnessed: &Witnessed| {
-            let (links, payments) = replay_payments(&self.index.params, &export.record.header, witnessed)?;
-            found.lock().insert(witnessed.block.chain, payments);
+            let Replayed { links, listings, payments } =
+                replay_listing(&self.index.params, &export.record.header, witnessed)?;
+            let parts =
+                witnessed.block.parts.iter().map(|part| part.encoded.decode().expect("it was replayed"));
+            let mut rows = Rows::of_block(self.next, parts);
+            rows.parties.extend(listings.into_iter().map(|(party, listing)| Party::new(party, listing)));
+            found.lock().insert(witnessed.block.chain, (payments, rows));
             Ok(links)
         };
         export
             .verify_chains(replay)
             .map_err(|it| Error::WrongExport(self.index.number(self.next), it.into()))?;
-        let mut entry = Entry::new(Origin::of_export(export));
-        self.index.put_rows(&mut entry, &Vec::from_iter(found.into_inner().into_values().flatten()))?;
-        self.index.put_entry(&entry).map(|()| entry.origin)
+        let (origin, mut payments, mut rows) = (Origin::of_export(export), Vec::new(), Rows::default());
+        for block in found.into_inner().into_values() {
+            payments.extend(block.0);
+            rows.append(block.1);
+        }
+        self.index.put_slot(origin, &payments, rows).map(|()| origin)
     }
 }

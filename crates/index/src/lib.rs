@@ -1,60 +1,29 @@
 //! History with no state.
 //!
-//! An [`Indexer`] replays each export once, and stores what only a replay shows in an [`Index`] of Parquet files. Any
-//! number of [`Reader`]s serve that beside the archive's records. A follower finds payments with the same [`Collector`].
+//! An [`Indexer`] replays each export once, and stores its payments and what searches need in an [`Index`] of Parquet
+//! files, which it merges. Any number of [`Reader`]s serve that beside the archive's records. A follower finds payments
+//! and parties with the same [replay](replay_listing).
 
+mod cover;
+mod error;
+mod finder;
 mod indexer;
+mod merge;
+mod parties;
 mod payments;
 mod reader;
+mod rows;
+mod run;
+mod scan;
+mod search;
+mod sorted;
 mod store;
 mod table;
 
+pub use error::{Error, Result};
 pub use indexer::Indexer;
-pub use payments::{Collector, replay_payments};
+pub use parties::{Replayed, named, replay_listing};
+pub use payments::replay_payments;
 pub use reader::Reader;
+pub use rows::sighting;
 pub use store::Index;
-
-use flotilla_archive::ArchiveError;
-use flotilla_protocol::codec::DecodeError;
-
-pub type Result<T, E = Error> = std::result::Result<T, E>;
-
-/// Slots are named as their blocks are.
-#[derive(Debug, thiserror::Error)]
-pub enum Error {
-    #[error(transparent)]
-    Store(#[from] ArchiveError),
-    #[error(transparent)]
-    Exports(#[from] flotilla_exports::Error),
-    #[error("{0} has no index; `flotilla index` writes one")]
-    NoIndex(String),
-    #[error("{0} has the index of another network")]
-    OtherNetwork(String),
-    #[error("the index lacks block {0}. `flotilla index --from {0}` writes it")]
-    Missing(u64),
-    #[error("the index of block {0} is damaged. `flotilla index --from {0}` writes it again")]
-    Damaged(u64),
-    #[error("the index of block {0} is whole, but in a format that this release cannot read: {1}")]
-    Format(u64, DecodeError),
-    #[error("the index and the archive have different records or roots for block {0}")]
-    Unlike(u64),
-    #[error("the index has no block yet that the archive has too")]
-    NothingShared,
-    #[error("a restore has given up block {0}, which this server has served. Start it again")]
-    GivenUp(u64),
-    #[error("the export of block {0} is wrong: {1}")]
-    WrongExport(u64, Box<flotilla_verifier::ExportError>),
-    #[error("the export of block {0} does not follow from the one before it")]
-    Unlinked(u64),
-    #[error("a history server has no {0}: ask a gateway or a follower")]
-    Unserved(&'static str),
-    #[error(transparent)]
-    Parquet(#[from] parquet::errors::ParquetError),
-}
-
-impl Error {
-    /// Whether writing the index again would end it.
-    fn is_loss(&self) -> bool {
-        matches!(self, Self::Missing(_) | Self::Damaged(_) | Self::Store(ArchiveError::BadSector(_)))
-    }
-}

@@ -4,11 +4,15 @@
 
 use crate::{
     Error, Index, Result,
+    run::Point,
+    search::Search,
     store::{Entry, Origin},
 };
 use alloy_primitives::Address;
 use flotilla_archive::{Archive, ArchiveError};
-use flotilla_gateway::{FinalHeader, History, HistoryError, Listing, PaymentCache, SlotPayments};
+use flotilla_gateway::{
+    Candidates, FinalHeader, History, HistoryError, Listing, LogSearch, PaymentCache, SlotPayments,
+};
 use flotilla_protocol::{
     Chain, ChainSet, Key, RecordHeader, Slot, SlotInfo, Totals, Value,
     rpc::shard::{Sighting, Sought, StoredPart},
@@ -31,7 +35,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const LAG_MS: u64 = 10_000;
 
 pub struct Reader {
-    index: Index,
+    index: Arc<Index>,
+    search: Search,
     archive: Archive,
     head: Mutex<Option<Origin>>,
     /// Whether the archive had the head when it was last asked. A restore may have set that aside.
@@ -50,14 +55,20 @@ enum Held {
 impl Reader {
     pub fn new(index: Index, archive: Archive) -> Self {
         let (head, is_confirmed, current_at, payments) = Default::default();
-        Self { index, archive, head, is_confirmed, current_at, payments }
+        let index = Arc::new(index);
+        Self { search: Search::new(index.clone()), index, archive, head, is_confirmed, current_at, payments }
     }
 
     /// Blocks until a slot that it has announced is given up.
     pub fn follow(&self, mut announce: impl FnMut(Arc<RecordHeader>)) -> Result<Infallible> {
         loop {
             let pause = match self.advance(&mut announce) {
-                Ok(()) => POLL_INTERVAL,
+                Ok(()) => {
+                    if let Ok(head) = self.head() {
+                        self.search.prepare(head);
+                    }
+                    POLL_INTERVAL
+                }
                 Err(error @ (Error::GivenUp(_) | Error::Format(..))) => return Err(error),
                 Err(error) => {
                     tracing::warn!(%error, "cannot find the newest block");
@@ -110,6 +121,10 @@ impl Reader {
             announce(info.header);
             next += 1;
         }
+    }
+
+    fn head(&self) -> Result<(Slot, Point)> {
+        self.head.lock().map(|head| (head.slot, head.end())).ok_or(Error::NothingShared)
     }
 
     fn lag(&self) -> Slot {
@@ -221,30 +236,34 @@ impl History for Reader {
         }
         let (mut parts, mut before) = (Vec::new(), Totals::default());
         for encoded in record.blocks.into_values().flatten() {
-            let part = encoded.decode()?;
+            let part = encoded.outline()?;
             if part.frame > *frames.end() {
                 break;
             }
             parts.extend(frames.contains(&part.frame).then_some(StoredPart { before, part: encoded }));
-            before += part.totals();
+            part.entries.iter().for_each(|entry| before += entry.totals);
         }
         Ok(parts)
     }
 
     fn value(&self, _: Chain, _: &Key, _: Slot) -> Result<Value, HistoryError> {
-        Err(Error::Unserved("state").into())
+        Err(Error::NoState.into())
     }
 
     fn prove(&self, _: Chain, _: &[Key], _: Slot) -> Result<Vec<u8>, HistoryError> {
-        Err(Error::Unserved("state").into())
+        Err(Error::NoState.into())
     }
 
-    fn locate(&self, _: Sought) -> Result<Sighting, HistoryError> {
-        Err(Error::Unserved("index of transactions' hashes").into())
+    fn locate(&self, sought: Sought) -> Result<Sighting, HistoryError> {
+        Ok(self.search.locate(self.head()?, sought)?)
     }
 
-    fn listings(&self, _: Address, _: &Listing, _: usize) -> Result<Vec<Listing>, HistoryError> {
-        Err(Error::Unserved("lists of addresses' transactions").into())
+    fn listings(&self, address: Address, first: &Listing, most: usize) -> Result<Vec<Listing>, HistoryError> {
+        Ok(self.search.listings(self.head()?, address, first, most)?)
+    }
+
+    fn candidates(&self, search: &LogSearch) -> Result<Option<Candidates>, HistoryError> {
+        Ok(self.search.candidates(self.head()?, search)?)
     }
 
     fn payments(&self, slot: Slot) -> Result<Arc<SlotPayments>, HistoryError> {

@@ -1,30 +1,42 @@
-//! One network's index, at an archive's kind of URL. Every call blocks.
+//! One network's index, at an archive's kind of URL. Every call blocks, unless it is `async`.
 //!
-//! | Object under `index/` | Holds |
+//! | Object under `index/v1/` | Holds |
 //! |---|---|
 //! | `params.json` | the network's parameters |
-//! | `<table>/<slot / 4096>/<slot>.parquet` | one slot's rows of a [table](crate::table) |
+//! | `<table>/<slot / 4096>/<slot>.parquet` | one slot's [payments](crate::table), or its rows of a [sorted](crate::sorted) table |
 //! | `slots/<slot / 4096>/<slot>` | its [`Entry`], in an [envelope]. It is written after those |
+//! | `merged/<level>/<last slot>-<point>.<table>.<number>.parquet` | some rows of a merged [`Run`] |
+//! | `merged/<level>/<last slot>-<point>.run` | its manifest, in an envelope. It is written after those |
 //!
 //! An entry names its tables, so more can be added, and a slot that lacks one is never taken for empty. It commits to
-//! rows and not to a file's bytes, so indexers of two releases agree, and rows can be merged into larger files.
+//! rows and not to a file's bytes, so indexers of two releases agree. Another format would have a folder of its own.
 
 use crate::{
     Error, Result,
+    error::unless_lost,
+    rows::{Rows, Sorted},
+    run::{Files, Point, Run, Span},
+    sorted::{self, File, Footer},
     table::{self, Row},
 };
 use alloy_primitives::B256;
+use bytes::Bytes;
 use flotilla_archive::{Folder, S3Keys};
 use flotilla_exports::{envelope, params_in};
+use flotilla_gateway::Payment;
 use flotilla_protocol::{Params, RecordHash, RecordHeader, Slot, SlotInfo, codec};
 use flotilla_verifier::Export;
-use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use futures::{StreamExt, TryStreamExt, stream};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{collections::BTreeMap, ops::Range};
 use tokio::runtime::Handle;
 
-const PARAMS: &str = "index/params.json";
+const ROOT: &str = "index/v1";
+const PARAMS: &str = "index/v1/params.json";
 const SLOTS: &str = "slots";
 const SLOTS_IN_FOLDER: Slot = 4096;
+const DELETED_AT_ONCE: usize = 16;
 
 pub struct Index {
     folder: Folder,
@@ -39,7 +51,7 @@ pub(crate) struct Origin {
     pub record: RecordHash,
     pub parent: RecordHash,
     /// The hashes of every chain's root, before and after.
-    roots: [B256; 2],
+    pub roots: [B256; 2],
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,6 +59,7 @@ pub(crate) struct Entry {
     pub origin: Origin,
     /// By name, the number of rows and their hash.
     tables: BTreeMap<String, (u64, B256)>,
+    sorted: Files,
 }
 
 impl Origin {
@@ -65,22 +78,47 @@ impl Origin {
     }
 
     pub fn follows(&self, last: &Self) -> bool {
-        (self.parent, self.roots[0]) == (last.record, last.roots[1])
+        self.start() == last.end()
+    }
+
+    fn start(&self) -> Point {
+        codec::digest("point", &(self.parent, self.roots[0]))
+    }
+
+    pub fn end(&self) -> Point {
+        codec::digest("point", &(self.record, self.roots[1]))
     }
 }
 
 impl Entry {
-    pub fn new(origin: Origin) -> Self {
-        Self { origin, tables: BTreeMap::new() }
+    pub fn into_run(self) -> Run {
+        let Self { origin, sorted: files, .. } = self;
+        Run { span: Span { level: 0, last: origin.slot }, start: origin.start(), end: origin.end(), files }
     }
 }
 
 fn name_in(folder: &str, slot: Slot) -> String {
-    format!("index/{folder}/{:08}/{slot:012}", slot / SLOTS_IN_FOLDER)
+    format!("{ROOT}/{folder}/{:08}/{slot:012}", slot / SLOTS_IN_FOLDER)
 }
 
 fn file_of<R: Row>(slot: Slot) -> String {
     name_in(R::TABLE, slot) + ".parquet"
+}
+
+fn level_folder(level: u8) -> String {
+    format!("{ROOT}/merged/{level}")
+}
+
+fn merged_name(Span { level, last }: Span, end: Point, suffix: &str) -> String {
+    format!("{}/{last:012}-{end:x}.{suffix}", level_folder(level))
+}
+
+/// A slot has one file for each table, however many its rows.
+fn file_name<R: Sorted>(span: Span, end: Point, nth: usize) -> String {
+    match span.level {
+        0 => name_in(R::TABLE, span.last) + ".parquet",
+        _ => merged_name(span, end, &format!("{}.{nth}.parquet", R::TABLE)),
+    }
 }
 
 fn summary<R: Row>(rows: &[R]) -> (u64, B256) {
@@ -116,7 +154,7 @@ impl Index {
 
     /// The last slot that has an entry.
     pub(crate) fn newest(&self) -> Result<Option<Slot>> {
-        let list = |folder: &str| self.runtime.block_on(self.folder.list(&format!("index/{folder}")));
+        let list = |folder: &str| self.runtime.block_on(self.folder.list(&format!("{ROOT}/{folder}")));
         let mut folders = list(SLOTS)?.folders;
         folders.sort();
         for folder in folders.iter().rev() {
@@ -128,41 +166,135 @@ impl Index {
         Ok(None)
     }
 
-    fn get(&self, slot: Slot, name: &str) -> Result<bytes::Bytes> {
-        self.runtime.block_on(self.folder.find(name))?.ok_or(Error::Missing(self.number(slot)))
+    async fn get(&self, slot: Slot, name: &str) -> Result<Bytes> {
+        self.folder.find(name).await?.ok_or(Error::Missing(self.number(slot)))
+    }
+
+    async fn enveloped<T: DeserializeOwned>(&self, slot: Slot, name: &str) -> Result<T> {
+        let value =
+            envelope::unwrap(&self.get(slot, name).await?).ok_or(Error::Damaged(self.number(slot)))?;
+        value.map_err(|cause| Error::Format(self.number(slot), cause))
+    }
+
+    pub(crate) async fn fetch_entry(&self, slot: Slot) -> Result<Entry> {
+        let entry: Entry = self.enveloped(slot, &name_in(SLOTS, slot)).await?;
+        (entry.origin.slot == slot).then_some(entry).ok_or(Error::Damaged(self.number(slot)))
     }
 
     pub(crate) fn entry(&self, slot: Slot) -> Result<Entry> {
-        match envelope::unwrap::<Entry>(&self.get(slot, &name_in(SLOTS, slot))?) {
-            Some(Ok(entry)) if entry.origin.slot == slot => Ok(entry),
-            Some(Err(cause)) => Err(Error::Format(self.number(slot), cause)),
-            _ => Err(Error::Damaged(self.number(slot))),
-        }
+        self.runtime.block_on(self.fetch_entry(slot))
     }
 
     pub(crate) fn rows<R: Row>(
         &self,
-        Entry { origin: Origin { slot, .. }, tables }: &Entry,
+        Entry { origin: Origin { slot, .. }, tables, .. }: &Entry,
     ) -> Result<Vec<R>> {
         let expected = *tables.get(R::TABLE).ok_or(Error::Missing(self.number(*slot)))?;
         let rows = match expected {
             (0, _) => Some(Vec::new()),
-            _ => table::decode(&self.get(*slot, &file_of::<R>(*slot))?, self.params.chain_ids)?,
+            _ => table::decode(
+                &self.runtime.block_on(self.get(*slot, &file_of::<R>(*slot)))?,
+                self.params.chain_ids,
+            )?,
         };
         rows.filter(|rows| summary(rows) == expected).ok_or(Error::Damaged(self.number(*slot)))
     }
 
     /// A file with no rows is written too, to replace any of a history that was given up.
-    pub(crate) fn put_rows<R: Row>(&self, entry: &mut Entry, rows: &[R]) -> Result<()> {
-        let slot = entry.origin.slot;
-        let file = table::encode(self.number(slot), rows, self.params.chain_ids)?;
-        self.runtime.block_on(self.folder.put(&file_of::<R>(slot), file.into()))?;
-        entry.tables.insert(R::TABLE.into(), summary(rows));
+    pub(crate) fn put_slot(&self, origin: Origin, payments: &[Payment], rows: Rows) -> Result<()> {
+        let (slot, Rows { transactions, terms, parties }) = (origin.slot, rows);
+        let put_payments = async {
+            let file = table::encode(self.number(slot), payments, self.params.chain_ids)?;
+            Ok(self.folder.put(&file_of::<Payment>(slot), file.into()).await?)
+        };
+        self.runtime.block_on(async {
+            let ((), transactions, terms, parties) = futures::try_join!(
+                put_payments,
+                self.put_table(origin, transactions),
+                self.put_table(origin, terms),
+                self.put_table(origin, parties),
+            )?;
+            let tables = [(Payment::TABLE.into(), summary(payments))].into();
+            let entry = Entry { origin, tables, sorted: [transactions, terms, parties].into() };
+            Ok(self.folder.put(&name_in(SLOTS, slot), envelope::wrap(&entry).into()).await?)
+        })
+    }
+
+    async fn put_table<R: Sorted>(&self, origin: Origin, mut rows: Vec<R>) -> Result<(String, Vec<File>)> {
+        rows.par_sort_unstable();
+        let file = self.put_file(Span { level: 0, last: origin.slot }, origin.end(), 0, &rows).await?;
+        Ok((R::TABLE.into(), Vec::from_iter(file)))
+    }
+
+    pub(crate) async fn put_file<R: Sorted>(
+        &self,
+        span: Span,
+        end: Point,
+        nth: usize,
+        rows: &[R],
+    ) -> Result<Option<File>> {
+        let (bytes, file) = sorted::encode(rows, &self.params)?;
+        self.folder.put(&file_name::<R>(span, end, nth), bytes.into()).await?;
+        Ok(file)
+    }
+
+    /// `None` unless its manifest is there and whole.
+    pub(crate) async fn merged(&self, span: Span, end: Point) -> Result<Option<Run>> {
+        let run = unless_lost(self.enveloped::<Run>(span.last, &merged_name(span, end, "run")).await)?;
+        Ok(run.filter(|run| (run.span, run.end) == (span, end)))
+    }
+
+    pub(crate) fn put_merged(&self, run: &Run) -> Result<()> {
+        let name = merged_name(run.span, run.end, "run");
+        Ok(self.runtime.block_on(self.folder.put(&name, envelope::wrap(run).into()))?)
+    }
+
+    /// All shorter merged runs of these slots, of any history, whole or not. Their manifests go first.
+    pub(crate) fn delete_merged_within(&self, span: Span) -> Result<()> {
+        let is_within = |name: &&String| {
+            let last = name.split_once('-').and_then(|(last, _)| last.parse().ok());
+            last.is_some_and(|last| span.slots().contains(&last))
+        };
+        for folder in (1..span.level).map(level_folder) {
+            let names = self.runtime.block_on(self.folder.list(&folder))?.objects;
+            let delete = async |name: &String| match self.folder.delete(&format!("{folder}/{name}")).await {
+                Err(error) if error.is_not_found() => Ok(()),
+                outcome => outcome,
+            };
+            for suffix in [".run", ".parquet"] {
+                let names =
+                    stream::iter(names.iter().filter(is_within).filter(|name| name.ends_with(suffix)));
+                self.runtime.block_on(names.map(Ok).try_for_each_concurrent(DELETED_AT_ONCE, &delete))?;
+            }
+        }
         Ok(())
     }
 
-    pub(crate) fn put_entry(&self, entry: &Entry) -> Result<()> {
-        let name = name_in(SLOTS, entry.origin.slot);
-        Ok(self.runtime.block_on(self.folder.put(&name, envelope::wrap(entry).into()))?)
+    pub(crate) fn damaged(&self, run: &Run) -> Error {
+        Error::Damaged(self.number(run.span.last))
+    }
+
+    pub(crate) fn files<'a, R: Sorted>(&self, run: &'a Run) -> Result<&'a [File]> {
+        run.files::<R>().ok_or(Error::Missing(self.number(run.span.last)))
+    }
+
+    /// Some of a run's file. They are not checked, and may be too few.
+    pub(crate) async fn read<R: Sorted>(&self, run: &Run, nth: usize, range: Range<u64>) -> Result<Bytes> {
+        match self.folder.read(&file_name::<R>(run.span, run.end, nth), range).await {
+            Err(error) if error.is_not_found() => Err(Error::Missing(self.number(run.span.last))),
+            bytes => Ok(bytes?),
+        }
+    }
+
+    pub(crate) async fn footer<R: Sorted>(&self, run: &Run, nth: usize) -> Result<Footer> {
+        let File { rows, tail, .. } = &self.files::<R>(run)?[nth];
+        if let Some(footer) =
+            Footer::decode::<R>(&self.read::<R>(run, nth, tail.clone()).await?, *rows, &self.params)?
+        {
+            return Ok(footer);
+        }
+        // An indexer of another release may have written the file last.
+        let whole = self.get(run.span.last, &file_name::<R>(run.span, run.end, nth)).await?;
+        Footer::decode::<R>(&whole, *rows, &self.params)?.ok_or_else(|| self.damaged(run))
     }
 }

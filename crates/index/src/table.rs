@@ -1,24 +1,30 @@
-//! Rows as a Parquet file. There is no I/O here.
+//! Parquet's columns, and a file of rows that is read whole. There is no I/O here.
 //!
 //! Every table's first column is `block_number`. Hashes, addresses and amounts are big-endian bytes. The BLAKE3 hash of
-//! the rest of the file lies just before its footer, where other readers pass over it, so that no damage is parsed.
+//! the rest of such a file lies just before its footer, where other readers pass over it, so that no damage is parsed.
 
 use alloy_primitives::FixedBytes;
 use bytes::Bytes;
 use flotilla_protocol::{ChainIds, codec};
 use parquet::{
     basic::Compression,
-    column::reader::get_typed_column_reader,
+    column::reader::ColumnReaderImpl,
     data_type::{ByteArray, DataType, FixedLenByteArrayType, Int64Type},
     errors::{ParquetError, Result},
     file::{
-        properties::WriterProperties,
-        reader::{FileReader, RowGroupReader, SerializedFileReader},
+        metadata::{ParquetMetaDataReader, RowGroupMetaData},
+        properties::{WriterProperties, WriterPropertiesBuilder},
+        reader::{ChunkReader, Length},
+        serialized_reader::SerializedPageReader,
         writer::{SerializedFileWriter, SerializedRowGroupWriter},
     },
-    schema::parser::parse_message_type,
+    schema::{
+        parser::parse_message_type,
+        types::{SchemaDescriptor, Type},
+    },
 };
 use serde::Serialize;
+use std::sync::Arc;
 
 const GROUP_ROWS: usize = 1 << 16;
 const HASH_BYTES: usize = 32;
@@ -36,16 +42,44 @@ pub trait Row: Serialize + Sized {
     fn read(columns: &mut Columns, ids: ChainIds) -> Result<Vec<Self>>;
 }
 
-pub struct Sink<'a>(SerializedRowGroupWriter<'a, Vec<u8>>);
+pub struct Sink<'a>(pub SerializedRowGroupWriter<'a, Vec<u8>>);
 
 /// Each column has a value for every row.
 pub struct Columns<'a> {
-    group: Box<dyn RowGroupReader + 'a>,
+    group: &'a RowGroupMetaData,
+    window: Arc<Window>,
     next: usize,
 }
 
-fn malformed(what: &str) -> ParquetError {
+/// Some of a file's bytes, and where they begin.
+struct Window(u64, Bytes);
+
+pub fn malformed(what: &str) -> ParquetError {
     ParquetError::General(what.into())
+}
+
+impl Window {
+    fn place(&self, in_file: u64) -> Result<u64> {
+        in_file.checked_sub(self.0).ok_or_else(|| malformed("a page is outside its row group"))
+    }
+}
+
+impl Length for Window {
+    fn len(&self) -> u64 {
+        self.0 + self.1.len() as u64
+    }
+}
+
+impl ChunkReader for Window {
+    type T = <Bytes as ChunkReader>::T;
+
+    fn get_read(&self, start: u64) -> Result<Self::T> {
+        self.1.get_read(self.place(start)?)
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
+        self.1.get_bytes(self.place(start)?, length)
+    }
 }
 
 impl Sink<'_> {
@@ -62,24 +96,40 @@ impl Sink<'_> {
     }
 
     pub fn bytes<const N: usize>(&mut self, cells: impl Iterator<Item = Fixed<N>>) -> Result<()> {
-        self.column::<FixedLenByteArrayType>(
-            cells.map(|cell| cell.map(|it| ByteArray::from(it.to_vec()).into())),
-        )
+        self.slices(cells)
+    }
+
+    /// The cells share one allocation.
+    pub fn slices(&mut self, cells: impl Iterator<Item = Option<impl AsRef<[u8]>>>) -> Result<()> {
+        let mut all = Vec::new();
+        let mut add = |cell: &[u8]| {
+            all.extend_from_slice(cell);
+            cell.len()
+        };
+        let lengths = Vec::from_iter(cells.map(|cell| cell.map(|it| add(it.as_ref()))));
+        let mut all = Bytes::from(all);
+        let cell = |length: Option<usize>| length.map(|length| ByteArray::from(all.split_to(length)).into());
+        self.column::<FixedLenByteArrayType>(lengths.into_iter().map(cell))
     }
 }
 
-impl Columns<'_> {
+impl<'a> Columns<'a> {
+    /// `bytes` have the row group, and begin at `start` in its file.
+    pub fn new(group: &'a RowGroupMetaData, start: u64, bytes: Bytes) -> Self {
+        Self { group, window: Window(start, bytes).into(), next: 0 }
+    }
+
     fn column<T: DataType, Cell>(
         &mut self,
         convert: impl Fn(T::T) -> Option<Cell>,
     ) -> Result<Vec<Option<Cell>>> {
-        let (about, place) = (self.group.metadata(), self.next);
+        let column =
+            self.group.columns().get(self.next).filter(|it| it.column_type() == T::get_physical_type());
+        let column = column.ok_or_else(|| malformed("a column is missing, or of another type"))?;
         self.next += 1;
-        if about.columns().get(place).is_none_or(|column| column.column_type() != T::get_physical_type()) {
-            return Err(malformed("a column is missing, or of another type"));
-        }
-        let (rows, mut levels, mut values) = (about.num_rows() as usize, Vec::new(), Vec::new());
-        let mut reader = get_typed_column_reader::<T>(self.group.get_column_reader(place)?);
+        let (rows, mut levels, mut values) = (self.group.num_rows() as usize, Vec::new(), Vec::new());
+        let pages = SerializedPageReader::new(self.window.clone(), column, rows, None)?;
+        let mut reader = ColumnReaderImpl::<T>::new(column.column_descr_ptr(), Box::new(pages));
         if reader.read_records(rows, Some(&mut levels), None, &mut values)?.0 != rows {
             return Err(malformed("a column is cut short"));
         }
@@ -95,24 +145,37 @@ impl Columns<'_> {
     }
 
     pub fn bytes<const N: usize>(&mut self) -> Result<Vec<Fixed<N>>> {
-        self.column::<FixedLenByteArrayType, _>(|cell| cell.data().try_into().ok())
+        self.slices(|cell| cell.try_into().ok())
+    }
+
+    pub fn slices<Cell>(&mut self, convert: impl Fn(&[u8]) -> Option<Cell>) -> Result<Vec<Option<Cell>>> {
+        self.column::<FixedLenByteArrayType, _>(|cell| convert(cell.data()))
     }
 }
 
 /// A file ends with its footer, that one's length, and a magic word.
-fn footer_start(file: &[u8]) -> Option<usize> {
+pub fn footer_start(file: &[u8]) -> Option<usize> {
     let (rest, end) = file.split_last_chunk::<8>()?;
     rest.len().checked_sub(u32::from_le_bytes(*end.first_chunk()?) as usize)
 }
 
+/// `columns` are those after `block_number`.
+pub fn schema(table: &str, columns: &str) -> Result<Type> {
+    parse_message_type(&format!("message {table} {{ required int64 block_number; {columns} }}"))
+}
+
+pub fn writer(
+    table: &str,
+    columns: &str,
+    properties: impl FnOnce(&SchemaDescriptor) -> WriterPropertiesBuilder,
+) -> Result<SerializedFileWriter<Vec<u8>>> {
+    let schema = SchemaDescriptor::new(self::schema(table, columns)?.into());
+    let properties = properties(&schema).set_compression(Compression::ZSTD(Default::default()));
+    SerializedFileWriter::new(Vec::new(), schema.root_schema_ptr(), properties.build().into())
+}
+
 pub fn encode<R: Row>(block: u64, rows: &[R], ids: ChainIds) -> Result<Vec<u8>> {
-    let schema = format!("message {} {{ required int64 block_number; {} }}", R::TABLE, R::COLUMNS);
-    let properties = WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
-    let mut writer = SerializedFileWriter::new(
-        Vec::new(),
-        parse_message_type(&schema)?.into(),
-        properties.build().into(),
-    )?;
+    let mut writer = writer(R::TABLE, R::COLUMNS, |_| WriterProperties::builder())?;
     for rows in rows.chunks(GROUP_ROWS) {
         let mut sink = Sink(writer.next_row_group()?);
         sink.numbers(rows.iter().map(|_| block))?;
@@ -136,9 +199,9 @@ fn unsealed(file: &[u8]) -> Option<Bytes> {
 /// `None` if it is damaged.
 pub fn decode<R: Row>(file: &[u8], ids: ChainIds) -> Result<Option<Vec<R>>> {
     let Some(file) = unsealed(file) else { return Ok(None) };
-    let (reader, mut rows) = (SerializedFileReader::new(file)?, Vec::new());
-    for group in 0..reader.num_row_groups() {
-        rows.extend(R::read(&mut Columns { group: reader.get_row_group(group)?, next: 1 }, ids)?);
+    let (metadata, mut rows) = (ParquetMetaDataReader::new().parse_and_finish(&file)?, Vec::new());
+    for group in metadata.row_groups() {
+        rows.extend(R::read(&mut Columns { next: 1, ..Columns::new(group, 0, file.clone()) }, ids)?);
     }
     Ok(Some(rows))
 }
@@ -149,6 +212,7 @@ mod tests {
     use alloy_primitives::{Address, B256, U256};
     use flotilla_gateway::Payment;
     use flotilla_protocol::Chain;
+    use parquet::file::reader::{FileReader, SerializedFileReader};
 
     fn payments(count: u32) -> Vec<Payment> {
         let payment = |index: u32| Payment {

@@ -94,7 +94,7 @@ fn each_payment_comes_once_through_crashes_and_no_bad_object_passes_for_an_empty
     let bucket = Folder::open(&rig.server.url("index"), Some(S3Server::keys())).unwrap();
     for (folder, suffix) in [("payments", ".parquet"), ("slots", "")] {
         let [name, other] =
-            [busy, early].map(|it| format!("index/{folder}/00000000/{:012}{suffix}", it - FIRST_BLOCK));
+            [busy, early].map(|it| format!("index/v1/{folder}/00000000/{:012}{suffix}", it - FIRST_BLOCK));
         let [bytes, swapped] = [&name, &other].map(|name| rig.runtime.block_on(bucket.get(name)).unwrap());
         let (server, mut watcher) = (Server::start(&rig), Watcher::default());
         let mut stops = |why: &str| {

@@ -5,10 +5,11 @@
 //! table. A slot that lacks one is audited, since 0.4.0 wrote none. The newest state needs none, as it has roots.
 
 use super::{Row, Store, get, subtree_key, tables::Table};
-use crate::{Error, parties::named, proof::SUBTREE_BITS, state::tree_of};
+use crate::{Error, proof::SUBTREE_BITS, state::tree_of};
 use alloy_primitives::B256;
 use fjall::Slice;
 use flotilla_gateway::Listing;
+use flotilla_index::named;
 use flotilla_protocol::{Chain, RecordHash, RecordHeader, Slot, codec};
 use flotilla_trie::prefix;
 use rayon::prelude::*;

@@ -1,7 +1,8 @@
 //! Moves a store from version 1, whose lists of addresses lack some parties, by replaying its own records.
 
 use super::{Row, Store, get};
-use crate::{Error, parties::replay_listing};
+use crate::Error;
+use flotilla_index::replay_listing;
 use flotilla_protocol::{Chain, RecordHeader, Slot, codec};
 use rayon::prelude::*;
 use std::sync::Arc;
@@ -38,6 +39,7 @@ impl Store {
     }
 
     fn listed_on(&self, chain: Chain, header: &Arc<RecordHeader>) -> Result<Vec<Row<'_>>, Error> {
-        self.replay(header, chain, |witnessed| Ok(replay_listing(self, header, witnessed)?.1))
+        let replayed = self.replay(header, chain, |it| replay_listing(&self.scope.params, header, it))?;
+        Ok(replayed.listings.iter().map(|(party, listing)| self.listing_row(*party, listing)).collect())
     }
 }

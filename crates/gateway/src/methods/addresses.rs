@@ -1,4 +1,4 @@
-//! `flotilla_getTransactionsByAddress`, which only a follower has the index for.
+//! `flotilla_getTransactionsByAddress`, which only a follower or a history server has the index for.
 
 use super::{Api, Reply};
 use crate::{error::RpcError, history::Listing, limits, message::Params, mirror::Source, render::Json};
@@ -21,7 +21,10 @@ struct Options {
 impl Api {
     pub(super) async fn transactions_by_address(&self, url: Option<Chain>, params: &Params<'_>) -> Reply {
         let Source::Local(local) = &self.mirror.source else {
-            return Err(RpcError::MethodNotFound(METHOD.into(), ": ask a node that runs `flotilla follow`"));
+            return Err(RpcError::MethodNotFound(
+                METHOD.into(),
+                ": ask a node that runs `flotilla history` or `flotilla follow`",
+            ));
         };
         if url.is_some() {
             return Err(RpcError::InvalidRequest("this method covers every chain: use /any".into()));

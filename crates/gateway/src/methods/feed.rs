@@ -10,6 +10,7 @@ use crate::{
     block::SlotHeader,
     clients::{Charge, hold},
     error::RpcError,
+    history::Candidates,
     ledger::{Cursor, Next, Offset, Reach, Step},
     limits,
     mirror::Mirror,
@@ -18,11 +19,11 @@ use crate::{
 use alloy_eips::BlockNumberOrTag;
 use flotilla_protocol::{ChainSet, Slot};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::sync::Arc;
+use std::{collections::BTreeMap, iter::once, sync::Arc};
 use tokio::{sync::watch, time::Instant};
 
 /// Stored slots are fetched this many at a time, or as many as fit these bytes and [`LOGS_AT_ONCE`], and at least one.
-const SLOTS_AT_ONCE: u64 = 64;
+const SLOTS_AT_ONCE: usize = 64;
 const BYTES_AT_ONCE: u64 = 16 << 20;
 
 #[derive(Clone)]
@@ -33,7 +34,7 @@ pub struct Feed {
     pub cursor: Cursor,
 }
 
-/// Consecutive steps, and the count of what was fetched for them.
+/// Steps in order, between which there is nothing to report, and the count of what was fetched for them.
 #[derive(Default)]
 pub struct Steps {
     pub list: Vec<Arc<Step>>,
@@ -158,22 +159,33 @@ impl Feed {
         Ok(Steps { list: vec![step], _charges: Vec::new() })
     }
 
+    /// The next stored slots to step through, with the chains that may have something there. An index lets it skip.
+    async fn stored_slots(&self, api: &Api, last: Slot) -> Result<BTreeMap<Slot, ChainSet>, RpcError> {
+        let (first, last) = (self.cursor.slot, last.min(api.mirror.ledger()?.stored_through()));
+        match api.candidates(&self.watch, self.chains, first..=last, SLOTS_AT_ONCE).await? {
+            // A step takes the cursor to the end of the search, whatever that slot has.
+            Some(Candidates { blocks, through }) => {
+                Ok(once((through, ChainSet::EMPTY)).chain(blocks).collect())
+            }
+            None => Ok((first..=last).take(SLOTS_AT_ONCE).map(|slot| (slot, self.chains)).collect()),
+        }
+    }
+
     /// The log's headers say which blocks have anything to report, and only those are fetched.
     async fn stored_steps(&self, api: &Api, last: Slot) -> Result<Steps, RpcError> {
-        let (first, chains) = (self.cursor.slot, self.chains);
-        let last = last.min(api.mirror.ledger()?.stored_through()).min(first + SLOTS_AT_ONCE - 1);
-        let headers = stream::iter(first..=last).map(|slot| api.mirror.final_header(slot));
+        let (cursor, chains, candidates) = (self.cursor, self.chains, self.stored_slots(api, last).await?);
+        let headers = stream::iter(candidates.clone()).map(|(slot, _)| api.mirror.final_header(slot));
         let headers: Vec<SlotHeader> = headers.buffered(limits::BLOCKS_FETCHED_AT_ONCE).try_collect().await?;
-        let (mut slots, mut wanted, mut bytes, mut logs) = (Vec::new(), Vec::new(), 0, 0);
-        for header in headers {
+        let (mut slots, mut wanted, mut bytes, mut logs) = (BTreeMap::new(), Vec::new(), 0, 0);
+        for (header, candidates) in headers.into_iter().zip(candidates.into_values()) {
             let is_needed =
                 |chain| self.watch.reads(&header, chain) && api.may_hold(&self.watch, chain, header.slot());
-            for chain in chains.iter().filter(|chain| is_needed(*chain)) {
+            for chain in candidates.iter().filter(|chain| is_needed(*chain)) {
                 bytes += header.record.blocks[chain.index()].bytes;
                 logs += header.totals(chain).logs;
                 wanted.push((chain, header.slot()));
             }
-            slots.push((header, Vec::new()));
+            slots.insert(header.slot(), (header, Vec::new()));
             if bytes >= BYTES_AT_ONCE || logs >= LOGS_AT_ONCE {
                 break;
             }
@@ -183,13 +195,14 @@ impl Feed {
         for block in blocks.buffered(limits::BLOCKS_FETCHED_AT_ONCE).try_collect::<Vec<_>>().await? {
             let (block, charge) =
                 block.ok_or_else(|| RpcError::unavailable("a chain node lacks a final block"))?;
-            slots[(block.header.slot() - first) as usize].1.push(block);
+            slots.get_mut(&block.header.slot()).expect("it was wanted").1.push(block);
             charges.push(charge);
         }
-        let offsets = [self.cursor.offset].into_iter().chain(std::iter::repeat(Offset::START));
-        let step =
-            move |((header, blocks), offset)| Ok(Step::through(header, offset, chains, blocks)?.into());
-        let list = api.workers.run(move || slots.into_iter().zip(offsets).map(step).collect()).await?;
+        let step = move |(slot, (header, blocks))| {
+            let offset = if slot == cursor.slot { cursor.offset } else { Offset::START };
+            Ok(Step::through(header, offset, chains, blocks)?.into())
+        };
+        let list = api.workers.run(move || slots.into_iter().map(step).collect()).await?;
         Ok(Steps { list, _charges: charges })
     }
 

@@ -11,8 +11,10 @@ use crate::{
     block::{Block, Stage},
     clients::{Charge, Connection, hold},
     error::RpcError,
+    history::{Candidates, LogSearch},
     ledger::{Offset, Reach, Step},
     limits,
+    mirror::Source,
     render::Array,
     workers::apart,
 };
@@ -20,8 +22,8 @@ use alloy_eips::BlockNumberOrTag;
 use alloy_rpc_types_eth::Filter;
 use flotilla_protocol::{Chain, ChainSet, Slot};
 use flotilla_view::SizedCache;
-use futures::{StreamExt, TryStreamExt, stream};
-use std::{pin::pin, sync::Arc};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use std::{iter::once, ops::RangeInclusive, pin::pin, sync::Arc};
 use tokio::time::timeout;
 
 /// Final blocks that log queries fetched from the chain nodes. `None` for an empty one.
@@ -36,6 +38,9 @@ pub(super) const LOGS_AT_ONCE: u64 = 1 << 21;
 /// As many as a chain node fetches from the archive.
 const BLOCKS_AT_ONCE: usize = 32;
 
+/// The slots that an index is asked for at once.
+const CANDIDATES_AT_ONCE: usize = 1_024;
+
 /// Each end is `latest` unless it is given.
 pub(super) fn ends(filter: &Filter) -> Result<(BlockNumberOrTag, BlockNumberOrTag), RpcError> {
     let (from, to) = filter.block_option.as_range();
@@ -48,6 +53,10 @@ pub(super) fn ends(filter: &Filter) -> Result<(BlockNumberOrTag, BlockNumberOrTa
 
 pub(super) fn reversed_range() -> RpcError {
     RpcError::invalid_params("invalid block range params")
+}
+
+fn too_many_blocks() -> RpcError {
+    RpcError::Limit(format!("query exceeds max block range {}", limits::LOG_QUERY_BLOCKS))
 }
 
 /// A range's large old blocks can use up a chain node's turns by themselves, so the same query would only fail again.
@@ -94,18 +103,16 @@ impl Api {
         if first.max(last) == open {
             return Err(RpcError::Unsealed(open));
         }
-        if last - first >= limits::LOG_QUERY_BLOCKS {
-            return Err(RpcError::Limit(format!(
-                "query exceeds max block range {}",
-                limits::LOG_QUERY_BLOCKS
-            )));
+        let (stored, is_long) =
+            (self.mirror.ledger()?.stored_through(), last - first >= limits::LOG_QUERY_BLOCKS);
+        if is_long && self.mirror.source.view().is_some() {
+            return Err(too_many_blocks());
         }
-        let stored = self.mirror.ledger()?.stored_through();
         let recent = self.mirror.blocks(chain, first.max(stored + 1)..=last)?;
-        let old = (first..=last.min(stored)).filter(|slot| self.may_hold(&watch, chain, *slot));
-        let old = stream::iter(old).map(|slot| self.stored_block(chain, slot));
+        let old = self.slots_to_search(&watch, chain, first.max(1)..=last.min(stored), is_long);
+        let old = old.map_ok(|slot| self.stored_block(chain, slot));
         let recent = recent.map_ok(|block| Some((block, Connection::current().charge(0))));
-        let mut blocks = pin!(old.buffered(BLOCKS_AT_ONCE).chain(recent));
+        let mut blocks = pin!(old.try_buffered(BLOCKS_AT_ONCE).chain(recent));
         let search = async |most| {
             while let Some(block) = blocks.try_next().await? {
                 if let Some((block, _charge)) = block {
@@ -119,6 +126,52 @@ impl Api {
             return search(usize::MAX).await;
         }
         unless_too_wide(search(limits::LOG_REPLY_BYTES)).await
+    }
+
+    /// The stored slots in which a chain may have something for `watch`, in order. A long range needs an index.
+    fn slots_to_search(
+        &self,
+        watch: &Watch,
+        chain: Chain,
+        slots: RangeInclusive<Slot>,
+        is_long: bool,
+    ) -> impl Stream<Item = Result<Slot, RpcError>> {
+        let page = move |slots: RangeInclusive<Slot>| async move {
+            if slots.is_empty() {
+                return Ok(None);
+            }
+            let (found, through) = match self
+                .candidates(watch, ChainSet::only(chain), slots.clone(), CANDIDATES_AT_ONCE)
+                .await?
+            {
+                Some(found) => (Vec::from_iter(found.blocks.iter().map(|(slot, _)| *slot)), found.through),
+                None if is_long => return Err(too_many_blocks()),
+                None => (slots.clone().collect(), *slots.end()),
+            };
+            let found = found.into_iter().filter(move |slot| self.may_hold(watch, chain, *slot));
+            Ok(Some((stream::iter(found.map(Ok)), through + 1..=*slots.end())))
+        };
+        stream::try_unfold(slots, page).try_flatten()
+    }
+
+    /// What a history's index says of some stored slots, if it has one that helps.
+    pub(super) async fn candidates(
+        &self,
+        watch: &Watch,
+        chains: ChainSet,
+        slots: RangeInclusive<Slot>,
+        most: usize,
+    ) -> Result<Option<Candidates>, RpcError> {
+        let (Source::Local(local), Watch::Logs(query, _), false) =
+            (&self.mirror.source, watch, slots.is_empty())
+        else {
+            return Ok(None);
+        };
+        let addresses = Vec::from_iter(query.filter.address.iter().map(|address| address.into_word()));
+        let topics = query.filter.topics.iter().map(|any| any.iter().copied().collect());
+        let mut words = Vec::from_iter(once(addresses).chain(topics));
+        words.iter_mut().for_each(|words| words.sort_unstable());
+        local.read(ChainSet::EMPTY, move |it| it.candidates(&LogSearch { chains, slots, words, most })).await
     }
 
     /// False if an earlier search has shown that a final block has nothing for `watch`.

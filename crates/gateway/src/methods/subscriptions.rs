@@ -294,6 +294,7 @@ impl Subscriber {
         let stored_through = api.mirror.ledger()?.stored_through();
         let steps = feed.steps(api, Slot::MAX).await?;
         for step in &steps.list {
+            let checkpoint = (feed.cursor.slot + 1).next_multiple_of(limits::CHECKPOINT_SLOTS);
             while let Some(items) = feed.page(api, step).await? {
                 for item in items.list {
                     self.notify(item).await;
@@ -301,7 +302,7 @@ impl Subscriber {
             }
             // A feed that reads stored slots, as on a follower, is in no cohort to get its checkpoints from.
             let is_stored = !step.removed && step.from.slot <= stored_through;
-            if is_stored && step.to.slot.is_multiple_of(limits::CHECKPOINT_SLOTS) {
+            if is_stored && step.to.slot >= checkpoint {
                 self.check_in(&feed.watch, step.to.slot).await;
             }
         }

@@ -1,14 +1,15 @@
 //! The addresses under which a transaction is listed on one chain.
 
-use crate::{Store, store::Row};
+use crate::payments::Collector;
 use alloy_consensus::{Transaction as _, TxEnvelope};
 use alloy_eips::Decodable2718;
 use alloy_primitives::Address;
 use alloy_sol_types::{SolEvent, sol};
 use flotilla_gateway::{Listing, Payment};
-use flotilla_index::Collector;
 use flotilla_machine::{Access, COIN_LOG_TOPIC, Machine, abi::Function};
-use flotilla_protocol::{Chain, ChainIds, Entry, EntryKind, Links, Log, RecordHeader, Rules, SYSTEM_ADDRESS};
+use flotilla_protocol::{
+    Chain, ChainIds, Entry, EntryKind, Links, Log, Params, RecordHeader, Rules, SYSTEM_ADDRESS,
+};
 use flotilla_verifier::{Invalid, Recovery, Witnessed, replay_chain_observed};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
@@ -18,13 +19,20 @@ sol! {
     event TransferBatch(address indexed operator, address indexed from, address indexed to, uint256[] ids, uint256[] values);
 }
 
-/// Replays a block, and gives its links, its rows in the lists of addresses, and its payments.
-pub fn replay_listing<'a>(
-    store: &'a Store,
+/// What only the replay of a block shows.
+pub struct Replayed {
+    pub links: Links,
+    /// Its items in the lists of addresses, in any order.
+    pub listings: Vec<(Address, Listing)>,
+    pub payments: Vec<Payment>,
+}
+
+pub fn replay_listing(
+    params: &Params,
     header: &RecordHeader,
     witnessed: &Witnessed,
-) -> Result<(Links, Vec<Row<'a>>, Vec<Payment>), Invalid> {
-    let (params, chain, rows) = (&store.scope.params, witnessed.block.chain, Mutex::new(Vec::new()));
+) -> Result<Replayed, Invalid> {
+    let (chain, rows) = (witnessed.block.chain, Mutex::new(Vec::new()));
     let payments = Collector::new(chain);
     let list = |frame, entry: &Entry, machine: &Machine, _: &Access| {
         payments.observe(frame, entry, machine);
@@ -32,11 +40,11 @@ pub fn replay_listing<'a>(
             let listing =
                 Listing { hash: entry.context.hash, chain, slot: header.slot(), frame, rank: entry.rank };
             let parties = parties(chain, params.chain_ids, header.env.rules, entry, machine);
-            rows.lock().extend(parties.into_iter().map(|party| store.listing_row(party, &listing)));
+            rows.lock().extend(parties.into_iter().map(|party| (party, listing)));
         }
     };
     let links = replay_chain_observed(params, header, witnessed, Recovery::Lanes, Some(&list))?;
-    Ok((links, rows.into_inner(), payments.finish()))
+    Ok(Replayed { links, listings: rows.into_inner(), payments: payments.finish() })
 }
 
 /// At home its signer and the targets of it and its legs. Anywhere, the targets of calls that arrive, the parties to

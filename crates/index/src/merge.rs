@@ -1,0 +1,169 @@
+//! Merges runs, so that a search reads at most 15 of each level. Every call blocks.
+//!
+//! A slot's own files are never deleted, and every merged run can be made again from those. Its name and rows follow
+//! from its slots, and its manifest is written last. So any number of mergers may work at once, and stop anywhere.
+
+use crate::{
+    Error, Index, Result,
+    error::unless_lost,
+    rows::{Party, Sorted, Term, Transaction},
+    run::{Files, Point, Run, Span, TOP_LEVEL},
+    sorted::{File, GROUP_ROWS},
+};
+use flotilla_protocol::Slot;
+use parking_lot::Mutex;
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, binary_heap::PeekMut},
+    sync::Arc,
+    thread,
+};
+use tokio::sync::watch;
+
+/// Part of the format, since two mergers must cut a run alike.
+const FILE_ROWS: usize = 128 * GROUP_ROWS;
+
+pub struct Merger {
+    index: Arc<Index>,
+    /// By level. Whoever merges holds one, and a thread that needs the same run then finds it done.
+    turns: [Mutex<()>; TOP_LEVEL as usize + 1],
+}
+
+impl Merger {
+    pub fn new(index: Arc<Index>) -> Self {
+        Self { index, turns: Default::default() }
+    }
+
+    /// Keeps up with `head` until its sender is dropped. Each level has a thread, since a long run takes hours.
+    /// At first it reads all of the runs that end at `doubted` or later, and mends them.
+    pub fn spawn(self, head: watch::Receiver<Slot>, doubted: Option<Slot>) {
+        let merger = Arc::new(self);
+        for level in 1..=TOP_LEVEL {
+            let (merger, head) = (merger.clone(), head.clone());
+            thread::spawn(move || merger.follow(level, head, doubted));
+        }
+    }
+
+    fn follow(&self, level: u8, mut head: watch::Receiver<Slot>, mut doubted: Option<Slot>) {
+        let mut done = None;
+        while self.index.runtime.block_on(head.changed()).is_ok() {
+            let head = *head.borrow_and_update();
+            let newest = Span::newest(level, head).last();
+            if newest == done {
+                continue;
+            }
+            match self.merge_level(level, head, doubted) {
+                Ok(()) => (done, doubted) = (newest, None),
+                // Only `index --from` mends a slot, and that merges what it held up.
+                Err(error) if error.is_loss() => {
+                    tracing::warn!(level, %error, "some blocks stay unmerged");
+                    (done, doubted) = (newest, None);
+                }
+                Err(error) => tracing::warn!(level, %error, "cannot merge"),
+            }
+        }
+    }
+
+    /// Makes the runs of one level that a search from `head` uses.
+    pub fn merge_level(&self, level: u8, head: Slot, doubted: Option<Slot>) -> Result<()> {
+        self.runs(Span::newest(level, head), |span| doubted.is_some_and(|from| from <= span.last)).map(drop)
+    }
+
+    /// A lost slot holds up only the runs that have it.
+    fn runs(&self, spans: impl Iterator<Item = Span>, is_doubted: impl Fn(Span) -> bool) -> Result<Vec<Run>> {
+        let (mut runs, mut loss) = (Vec::new(), None);
+        for span in spans {
+            match self.run(span, is_doubted(span)) {
+                Err(error) if error.is_loss() => loss = Some(error),
+                run => runs.push(run?),
+            }
+        }
+        loss.map_or(Ok(runs), Err)
+    }
+
+    fn stored(&self, span: Span, end: Point) -> Result<Option<Run>> {
+        self.index.runtime.block_on(self.index.merged(span, end))
+    }
+
+    /// Makes it unless it is there. One that is doubted must also be whole.
+    fn run(&self, span: Span, is_doubted: bool) -> Result<Run> {
+        let last = self.index.entry(span.last)?.into_run();
+        if span.level == 0 {
+            return if is_doubted { self.index.check(&last).map(|()| last) } else { Ok(last) };
+        }
+        let whole = || match self.stored(span, last.end)? {
+            Some(run) if is_doubted => Ok(unless_lost(self.index.check(&run))?.map(|()| run)),
+            found => Ok::<_, Error>(found),
+        };
+        if let Some(run) = whole()? {
+            return Ok(run);
+        }
+        let attempt = |doubts_children| {
+            let children = self.runs(span.children(), |_| doubts_children)?;
+            let _turn = self.turns[usize::from(span.level)].lock();
+            Ok::<_, Error>(whole()?.map_or_else(|| self.merge(span, &children), Ok))
+        };
+        let run = match attempt(false)? {
+            // Either a child is damaged, or another merger has finished this run long ago and deleted them.
+            Err(error) if error.is_loss() => whole()?.map_or_else(|| attempt(true)?, Ok)?,
+            run => run?,
+        };
+        // Servers may still be reading this one's children, but have had a whole span in which to leave the last one's.
+        if let Some(previous) = span.previous().filter(|_| span.level > 1)
+            && self.stored(previous, run.start)?.is_some()
+        {
+            self.index.delete_merged_within(previous)?;
+        }
+        Ok(run)
+    }
+
+    fn merge(&self, span: Span, children: &[Run]) -> Result<Run> {
+        if let Some(pair) = children.windows(2).find(|pair| pair[0].end != pair[1].start) {
+            return Err(Error::Missing(self.index.number(pair[0].span.last)));
+        }
+        let (start, end) = (children[0].start, children[children.len() - 1].end);
+        let files = Files::from([
+            self.merge_table::<Transaction>(span, end, children)?,
+            self.merge_table::<Term>(span, end, children)?,
+            self.merge_table::<Party>(span, end, children)?,
+        ]);
+        let run = Run { span, start, end, files };
+        self.index.put_merged(&run)?;
+        if span.level > 1 {
+            let [first, last] = [span.first(), span.last].map(|slot| self.index.number(slot));
+            tracing::info!(first, last, "merged some blocks");
+        }
+        Ok(run)
+    }
+
+    /// It holds one file's rows, and a few row groups of each child.
+    fn merge_table<R: Sorted>(
+        &self,
+        span: Span,
+        end: Point,
+        children: &[Run],
+    ) -> Result<(String, Vec<File>)> {
+        let mut scans = children.iter().map(|run| self.index.scan::<R>(run)).collect::<Result<Vec<_>>>()?;
+        let (mut heads, mut rows, mut files) = (BinaryHeap::new(), Vec::new(), Vec::new());
+        for (child, scan) in scans.iter_mut().enumerate() {
+            heads.extend(scan.next()?.map(|row| Reverse((row, child))));
+        }
+        loop {
+            while rows.len() < FILE_ROWS
+                && let Some(mut least) = heads.peek_mut()
+            {
+                let Reverse((row, child)) = *least;
+                rows.push(row);
+                match scans[child].next()? {
+                    Some(next) => *least = Reverse((next, child)),
+                    None => drop(PeekMut::pop(least)),
+                }
+            }
+            if rows.is_empty() {
+                return Ok((R::TABLE.into(), files));
+            }
+            files.extend(self.index.runtime.block_on(self.index.put_file(span, end, files.len(), &rows))?);
+            rows.clear();
+        }
+    }
+}
