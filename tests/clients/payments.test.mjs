@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { toEventSelector, toHex } from "viem";
 import { COIN_LOGGER, balances, call, chainIds, declaring, deploy, leg, send, system } from "./contracts.mjs";
-import { FAUCET, GATEWAY, ask, compileFile, connect, eventually, rpc } from "./support.mjs";
+import { FAUCET, GATEWAY, ask, compileFile, connect, eventually } from "./support.mjs";
 import { follow, scratch, start } from "./tools/follower.mjs";
 import { skip } from "./tools/operator.mjs";
 
@@ -131,8 +131,7 @@ test("final payments", { skip }, async (t) => {
     for (const [method, ...params] of [["eth_getBlockByNumber", toHex(blockNumber), true], ["eth_getBlockReceipts", toHex(blockNumber)], ["eth_getLogs", { fromBlock: "0x0", toBlock }]]) {
       assert.deepEqual(await answer(url, `${method}`, ...params), await answer(`${follower.base}/chain/1`, `${method}`, ...params));
     }
-    assert.ok(await rpc(1, "eth_getTransactionReceipt", transactionHash));
-    assert.match((await ask(url, "eth_getTransactionReceipt", transactionHash)).error?.message ?? "", /ask a gateway or a follower/);
+    assert.equal((await answer(url, "eth_getTransactionReceipt", transactionHash)).blockNumber, toHex(blockNumber));
     assert.match((await ask(url, "eth_getBalance", PAYEES[0], toBlock)).error?.message ?? "", /has no state/);
   });
 });

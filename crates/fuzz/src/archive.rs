@@ -7,6 +7,7 @@ use crate::{
 };
 use alloy_primitives::B256;
 use flotilla_chain::{Soundness, check_snapshot, snapshot_folder};
+use flotilla_index::fuzzing;
 use flotilla_log_server::{
     server::{Archive, ArchiveError},
     testing::archive_in,
@@ -88,6 +89,16 @@ pub const SNAPSHOT: Target = Target {
         let name = format!("{:x}", put(&format!("{}/", snapshot_folder(shard())), input));
         unless_refused(RUNTIME.block_on(check_snapshot(&FILLED.archive, shard(), &name)))
             == Some(Soundness::Whole)
+    },
+};
+
+/// A sorted file or a manifest of the index that history servers search.
+pub const HISTORY_INDEX: Target = Target {
+    name: "history-index",
+    seeds: || (0..).zip(fuzzing::samples()).map(|(kind, sample)| choosing(kind, &sample)).collect(),
+    run: |input| {
+        let (kind, object) = choose(input, 4);
+        fuzzing::accepts(kind, object)
     },
 };
 

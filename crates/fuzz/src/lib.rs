@@ -41,6 +41,7 @@ pub const TARGETS: &[Target] = &[
     archive::ARCHIVED_RECORD,
     archive::ANCHOR,
     archive::SNAPSHOT,
+    archive::HISTORY_INDEX,
     socket::SOCKET,
     rpc::CURSOR,
     rpc::RPC,

@@ -7,6 +7,7 @@
 mod cover;
 mod error;
 mod finder;
+pub mod fuzzing;
 mod indexer;
 mod merge;
 mod parties;
@@ -19,6 +20,8 @@ mod search;
 mod sorted;
 mod store;
 mod table;
+#[cfg(test)]
+mod tests;
 
 pub use error::{Error, Result};
 pub use indexer::Indexer;

@@ -17,21 +17,42 @@ use std::{
     collections::{BinaryHeap, binary_heap::PeekMut},
     sync::Arc,
     thread,
+    time::Duration,
 };
 use tokio::sync::watch;
 
 /// Part of the format, since two mergers must cut a run alike.
 const FILE_ROWS: usize = 128 * GROUP_ROWS;
+/// A long merge makes a million requests, so one that fails must not start it again.
+const TRIES: u32 = 300;
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Merger {
     index: Arc<Index>,
     /// By level. Whoever merges holds one, and a thread that needs the same run then finds it done.
     turns: [Mutex<()>; TOP_LEVEL as usize + 1],
+    tries: u32,
 }
 
 impl Merger {
     pub fn new(index: Arc<Index>) -> Self {
-        Self { index, turns: Default::default() }
+        Self { index, turns: Default::default(), tries: TRIES }
+    }
+
+    #[cfg(test)]
+    pub fn with_tries(self, tries: u32) -> Self {
+        Self { tries, ..self }
+    }
+
+    fn patiently<T>(&self, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+        for _ in 1..self.tries {
+            match attempt() {
+                Err(Error::Store(error)) if error.may_pass() => tracing::warn!(%error, "a merge waits"),
+                outcome => return outcome,
+            }
+            thread::sleep(RETRY_PAUSE);
+        }
+        attempt()
     }
 
     /// Keeps up with `head` until its sender is dropped. Each level has a thread, since a long run takes hours.
@@ -128,7 +149,7 @@ impl Merger {
             self.merge_table::<Party>(span, end, children)?,
         ]);
         let run = Run { span, start, end, files };
-        self.index.put_merged(&run)?;
+        self.patiently(|| self.index.put_merged(&run))?;
         if span.level > 1 {
             let [first, last] = [span.first(), span.last].map(|slot| self.index.number(slot));
             tracing::info!(first, last, "merged some blocks");
@@ -146,7 +167,7 @@ impl Merger {
         let mut scans = children.iter().map(|run| self.index.scan::<R>(run)).collect::<Result<Vec<_>>>()?;
         let (mut heads, mut rows, mut files) = (BinaryHeap::new(), Vec::new(), Vec::new());
         for (child, scan) in scans.iter_mut().enumerate() {
-            heads.extend(scan.next()?.map(|row| Reverse((row, child))));
+            heads.extend(self.patiently(|| scan.next())?.map(|row| Reverse((row, child))));
         }
         loop {
             while rows.len() < FILE_ROWS
@@ -154,7 +175,7 @@ impl Merger {
             {
                 let Reverse((row, child)) = *least;
                 rows.push(row);
-                match scans[child].next()? {
+                match self.patiently(|| scans[child].next())? {
                     Some(next) => *least = Reverse((next, child)),
                     None => drop(PeekMut::pop(least)),
                 }
@@ -162,7 +183,9 @@ impl Merger {
             if rows.is_empty() {
                 return Ok((R::TABLE.into(), files));
             }
-            files.extend(self.index.runtime.block_on(self.index.put_file(span, end, files.len(), &rows))?);
+            let put = || self.index.runtime.block_on(self.index.put_file(span, end, files.len(), &rows));
+            let file = self.patiently(put)?;
+            files.extend(file);
             rows.clear();
         }
     }

@@ -36,6 +36,7 @@ impl Index {
 }
 
 impl<R: Sorted> Scan<'_, R> {
+    /// After a request has failed, it can be called again.
     pub fn next(&mut self) -> Result<Option<R>> {
         let Self { index, run, .. } = *self;
         loop {
@@ -49,11 +50,11 @@ impl<R: Sorted> Scan<'_, R> {
                 }
                 (Some((file, footer, left)), None) if left.start < left.end => {
                     let batch = left.start..left.end.min(left.start + GROUPS_AT_ONCE);
-                    left.start = batch.end;
                     let groups = &footer.groups[batch.clone()];
                     // Each filter follows its row group.
                     let all = groups[0].columns.range.start..groups[groups.len() - 1].filter.range.end;
                     let bytes = index.runtime.block_on(index.read::<R>(run, *file, all.clone()))?;
+                    left.start = batch.end;
                     for (nth, group) in batch.zip(groups) {
                         let [columns, filter] =
                             [&group.columns, &group.filter].map(|it| it.cut(all.start, &bytes));
@@ -62,10 +63,10 @@ impl<R: Sorted> Scan<'_, R> {
                     }
                 }
                 _ => {
-                    let Some(file) = self.unopened.next() else { return Ok(None) };
+                    let Some(file) = self.unopened.clone().next() else { return Ok(None) };
                     let footer = index.runtime.block_on(index.footer::<R>(run, file))?;
                     let groups = 0..footer.groups.len();
-                    self.open = Some((file, footer, groups));
+                    (self.open, self.unopened.start) = (Some((file, footer, groups)), file + 1);
                 }
             }
         }

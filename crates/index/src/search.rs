@@ -57,24 +57,26 @@ impl Search {
         }
     }
 
-    fn cover_unless(&self, head: (Slot, Point), is_good: impl Fn(&Cover) -> bool) -> Arc<Cover> {
-        let mut held = self.cover.lock();
-        if let Some(cover) = held.as_ref().filter(|cover| is_good(cover)) {
-            return cover.clone();
-        }
-        let known = held.as_ref().map_or(&[][..], |cover| &cover.runs);
-        let cover = self.index.runtime.block_on(Cover::find(&self.index, head, known));
-        held.insert(cover.into()).clone()
+    fn find_cover(&self, head: (Slot, Point), held: Option<&Cover>) -> Arc<Cover> {
+        let known = held.map_or(&[][..], |cover| &cover.runs);
+        self.index.runtime.block_on(Cover::find(&self.index, head, known)).into()
     }
 
-    /// It may reach further, since a server's head only moves on along one history.
+    /// It may reach further, since a server's head only moves on along one history. Callers share one try.
     fn cover(&self, head: (Slot, Point)) -> Arc<Cover> {
-        self.cover_unless(head, |cover| cover.head.0 >= head.0)
+        let mut held = self.cover.lock();
+        let cover = held.clone().filter(|cover| cover.head.0 >= head.0);
+        let cover = cover.unwrap_or_else(|| self.find_cover(head, held.as_deref()));
+        held.insert(cover).clone()
     }
 
-    /// Spares the next search from finding the runs, and looks again for any that were missing.
+    /// Spares the next search from finding the runs, and looks again for any that were missing. No search waits for it.
     pub fn prepare(&self, head: (Slot, Point)) {
-        self.cover_unless(head, |cover| cover.head == head && cover.gap.is_none());
+        let held = self.cover.lock().clone();
+        if held.as_ref().is_none_or(|cover| cover.head != head || cover.gap.is_some()) {
+            let cover = self.find_cover(head, held.as_deref());
+            *self.cover.lock() = Some(cover);
+        }
     }
 
     /// A server that is far behind may hold runs that have since been merged and deleted.

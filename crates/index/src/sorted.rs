@@ -157,8 +157,8 @@ impl Bounds {
     }
 }
 
-/// The rows must be in order. It gives no [`File`] for none.
-pub fn encode<R: Sorted>(rows: &[R], params: &Params) -> Result<(Vec<u8>, Option<File>)> {
+/// With no seal yet.
+pub fn plain<R: Sorted>(rows: &[R], params: &Params) -> Result<Vec<u8>> {
     assert!(rows.is_sorted(), "searches count on the order");
     let mut writer = writer(R::TABLE, &columns::<R>(), properties)?;
     for rows in rows.chunks(GROUP_ROWS) {
@@ -170,8 +170,13 @@ pub fn encode<R: Sorted>(rows: &[R], params: &Params) -> Result<(Vec<u8>, Option
         R::write(rows, &mut sink)?;
         sink.0.close()?;
     }
+    writer.into_inner()
+}
+
+/// The rows must be in order. It gives no [`File`] for none.
+pub fn encode<R: Sorted>(rows: &[R], params: &Params) -> Result<(Vec<u8>, Option<File>)> {
     let hash = codec::digest(R::TABLE, rows);
-    let (file, tail) = sealed(writer.into_inner()?, hash)?;
+    let (file, tail) = sealed(plain(rows, params)?, hash)?;
     let footer = Footer::decode::<R>(&file, hash, params)?.expect("it was just sealed");
     let groups = footer.groups.len() as u32;
     let bounds = footer.groups.into_iter().map(|group| group.bounds).reduce(Bounds::joined);

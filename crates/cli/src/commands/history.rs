@@ -10,7 +10,7 @@ use std::{
     net::{IpAddr, SocketAddr},
     sync::Arc,
 };
-use tokio::{runtime::Handle, sync::watch, task::spawn_blocking};
+use tokio::{runtime::Runtime, sync::watch, task::spawn_blocking};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,7 +31,9 @@ pub struct Args {
 pub async fn run(Args { archive, index, port, host }: Args) -> Result<()> {
     super::node::start_logging();
     let listener = follow::listen(SocketAddr::new(host, port)).await?;
-    let open = move || once_there(|| Index::open(&index, S3Keys::from_env(), Handle::current()));
+    // Requests can take every blocking thread while they wait for the stores, whose reads need such threads too.
+    let stores = &*Box::leak(Box::new(Runtime::new()?));
+    let open = move || once_there(|| Index::open(&index, S3Keys::from_env(), stores.handle().clone()));
     let index = spawn_blocking(open).await??;
     let (address, params) = (listener.local_addr()?, index.params.clone());
     let reader = Arc::new(Reader::new(index, archives::open_copy(&archive, &params).await?));

@@ -1,0 +1,8 @@
+"""Prints the rows of each SQL statement in its arguments, as JSON."""
+
+import json
+import sys
+
+import duckdb
+
+print(json.dumps([duckdb.sql(statement).fetchall() for statement in sys.argv[1:]]))
