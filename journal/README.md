@@ -187,6 +187,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [0.4.0 against 0.5.0 on one machine](release-0.5.0.md)
 - [Pruning the archive](pruning.md)
 - [Payments without traces](payments.md)
+- [Searching history](history-search.md)
 - [Versions of stored formats](format-versions.md)
 - [Runtime threads, and cores of their own](runtime-threads.md)
 - [Staying flat for thirty minutes](soak.md)

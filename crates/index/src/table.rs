@@ -7,8 +7,11 @@ use alloy_primitives::FixedBytes;
 use bytes::Bytes;
 use flotilla_protocol::{ChainIds, codec};
 use parquet::{
-    basic::Compression,
-    column::reader::ColumnReaderImpl,
+    basic::{Compression, Encoding},
+    column::{
+        page::{Page, PageMetadata, PageReader},
+        reader::ColumnReaderImpl,
+    },
     data_type::{ByteArray, DataType, FixedLenByteArrayType, Int64Type},
     errors::{ParquetError, Result},
     file::{
@@ -54,6 +57,12 @@ pub struct Columns<'a> {
 /// Some of a file's bytes, and where they begin.
 struct Window(u64, Bytes);
 
+/// A column's pages, but none on which the `parquet` crate's decoders would panic.
+struct Pages {
+    all: SerializedPageReader<Window>,
+    has_dictionary: bool,
+}
+
 pub fn malformed(what: &str) -> ParquetError {
     ParquetError::General(what.into())
 }
@@ -79,6 +88,47 @@ impl ChunkReader for Window {
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes> {
         self.1.get_bytes(self.place(start)?, length)
+    }
+}
+
+impl Pages {
+    fn is_sound(&self, page: &Page) -> bool {
+        match page.encoding() {
+            Encoding::PLAIN => true,
+            Encoding::RLE_DICTIONARY => self.has_dictionary,
+            Encoding::DELTA_BINARY_PACKED => {
+                let header = postcard::take_from_bytes::<[u32; 3]>(page.buffer());
+                header.is_ok_and(|([block, _, values], _)| {
+                    (1..=GROUP_ROWS as u32).contains(&block) && values > 0 && values == page.num_values()
+                })
+            }
+            _ => false,
+        }
+    }
+}
+
+impl Iterator for Pages {
+    type Item = Result<Page>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.get_next_page().transpose()
+    }
+}
+
+impl PageReader for Pages {
+    fn get_next_page(&mut self) -> Result<Option<Page>> {
+        match self.all.get_next_page()? {
+            Some(page) if !self.is_sound(&page) => Err(malformed("a page is not encoded as it must be")),
+            page => Ok(page),
+        }
+    }
+
+    fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
+        self.all.peek_next_page()
+    }
+
+    fn skip_next_page(&mut self) -> Result<()> {
+        self.all.skip_next_page()
     }
 }
 
@@ -128,7 +178,8 @@ impl<'a> Columns<'a> {
         let column = column.ok_or_else(|| malformed("a column is missing, or of another type"))?;
         self.next += 1;
         let (rows, mut levels, mut values) = (self.group.num_rows() as usize, Vec::new(), Vec::new());
-        let pages = SerializedPageReader::new(self.window.clone(), column, rows, None)?;
+        let all = SerializedPageReader::new(self.window.clone(), column, rows, None)?;
+        let pages = Pages { all, has_dictionary: column.dictionary_page_offset().is_some() };
         let mut reader = ColumnReaderImpl::<T>::new(column.column_descr_ptr(), Box::new(pages));
         if reader.read_records(rows, Some(&mut levels), None, &mut values)?.0 != rows {
             return Err(malformed("a column is cut short"));

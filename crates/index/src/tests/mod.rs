@@ -53,7 +53,7 @@ fn origin(slot: Slot, parent: B256, record: B256) -> Origin {
 
 fn merge(index: &Arc<Index>, head: Slot, doubted: Option<Slot>) -> Result<()> {
     let merger = Merger::new(index.clone());
-    Vec::from_iter((1..=TOP_LEVEL).map(|level| merger.merge_level(level, head, doubted)))
+    Vec::from_iter((1..=TOP_LEVEL).rev().map(|level| merger.merge_level(level, head, doubted)))
         .into_iter()
         .collect()
 }
@@ -278,7 +278,7 @@ fn no_run_of_a_history_that_was_given_up_is_used() {
     old.write(&index, 289..=289);
     assert!(new.ask(&Search::new(index.clone()), 10).iter().any(|it| it.contains("different records")));
     new.grow(304).write(&index, 291..=304);
-    assert!(merge(&index, 304, None).unwrap_err().to_string().contains("block 1288"));
+    assert!(merge(&index, 304, None).unwrap_err().to_string().contains("block 1289"));
 }
 
 #[test]

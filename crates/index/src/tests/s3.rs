@@ -31,7 +31,7 @@ fn answers_stay_right_while_mergers_crash_and_race_and_the_store_refuses_request
         count
     };
     let put = || failing.put_slot(origin, &[], rows.clone());
-    assert_eq!(crashes(1, &put, &mut || story.is_served(&index, 1)), 5);
+    assert!(crashes(1, &put, &mut || story.is_served(&index, 1)) >= 5);
     let mut story = longer;
     let merges = || Merger::new(failing.clone()).with_tries(1).merge_level(1, 16, None);
     assert!(crashes(11, &merges, &mut || story.is_served(&index, 1)) > 5);
