@@ -5,4 +5,4 @@ import sys
 
 import duckdb
 
-print(json.dumps([duckdb.sql(statement).fetchall() for statement in sys.argv[1:]]))
+print(json.dumps([duckdb.execute(statement).fetchall() for statement in sys.argv[1:]]))

@@ -103,6 +103,7 @@ test("a history server", { skip }, async (t) => {
       found += Math.sign((await same(any(PATHS.slice(1)), "eth_getLogs", filter)).length);
       const url = any(PATHS);
       const [ours, theirs] = await Promise.all([server, follower].map(async (base) => {
+        /** @type {unknown[]} */
         const logs = [];
         for (let page = { logs: [], cursor: null, hasMore: true }; page.hasMore; logs.push(...page.logs)) page = (await ask(`${base}/${url}`, "flotilla_getLogsAfter", filter, page.cursor)).result;
         return logs;
