@@ -2,7 +2,7 @@
 
 use alloy_primitives::{Address, Bytes, TxHash};
 use flotilla_protocol::{
-    Chain, ChainIds, EncodedPart, Key, MAX_CHAINS, Redo, RedoSource, Sender, Transaction, Value, authorities,
+    Chain, ChainIds, EncodedPart, Key, KeyStart, MAX_CHAINS, Redo, RedoSource, Sender, Transaction, Value, authorities,
 };
 use foldhash::{HashMap, HashSet, fast::RandomState};
 use std::{
@@ -45,13 +45,12 @@ impl OwedNonces {
     /// Whether this nonce or a later one is owed. A delegated account's code can use those between, by creating contracts.
     ///
     /// The first question about a chain decodes all of its parts.
-    pub fn reaches(&self, sender @ Sender { home, signer, .. }: Sender, nonce: u64) -> bool {
-        let highest = if sender.is_keyed() {
-            self.keyed[home.index()].get_or_init(|| self.read_keyed(home)).get(&sender)
-        } else {
-            self.read[home.index()].get_or_init(|| self.read(home)).get(&signer)
-        };
-        highest >= Some(&nonce)
+    pub fn reaches(&self, sender @ Sender { home, signer, .. }: Sender, start: KeyStart, nonce: u64) -> bool {
+        let of_key = || self.keyed[home.index()].get_or_init(|| self.read_keyed(home)).get(&sender);
+        let of_signer = || self.read[home.index()].get_or_init(|| self.read(home)).get(&signer);
+        // Otherwise a new key starts wherever the redo leaves the account's own nonce.
+        let counts_alone = sender.is_keyed() && start == KeyStart::Zero;
+        (if counts_alone { of_key() } else { of_signer() }) >= Some(&nonce)
     }
 
     pub fn wrote(&self, chain: Chain, key: &Key) -> bool {

@@ -5,7 +5,7 @@ use crate::{
     fixtures::{FAR, HOME, SIGNER, Story, TARGET, crossing, transaction},
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{Account, Batch, ChainSet, Changes, Included, Key, RedoSource, Value};
+use flotilla_protocol::{Account, Batch, ChainSet, Changes, Included, Key, KeyStart, RedoSource, Sender, Value};
 
 #[test]
 fn indexes_run_on_across_frames_and_skip_failed_guests() {
@@ -148,14 +148,25 @@ fn nonces_are_owed_at_home_until_the_redo_ends_even_through_another_reorg() {
         story.reorg(1);
         let owed = story.ledger.owed_nonces().unwrap();
         assert_eq!(
-            [0, 1, 2, 3].map(|nonce| owed.reaches(flotilla_protocol::Sender::own(HOME, SIGNER), nonce)),
+            [0, 1, 2, 3].map(|nonce| owed.reaches(Sender::own(HOME, SIGNER), KeyStart::Zero, nonce)),
             [true, true, true, false]
         );
-        assert!(!owed.reaches(flotilla_protocol::Sender::own(FAR, SIGNER), 1));
+        assert!(!owed.reaches(Sender::own(FAR, SIGNER), KeyStart::Zero, 1));
     }
     story.redo_cursor = 2;
     story.execute(vec![crossing(1, true), crossing(2, false)]);
     assert!(story.ledger.owed_nonces().is_none());
+}
+
+#[test]
+fn a_new_key_waits_for_the_accounts_own_nonce_only_where_it_starts_from_that() {
+    let mut story = Story::new(0);
+    story.execute(vec![crossing(0, true), crossing(1, true)]);
+    story.reorg(0);
+    let owed = story.ledger.owed_nonces().unwrap();
+    let keyed = Sender { key: B256::with_last_byte(7), ..Sender::own(HOME, SIGNER) };
+    let reached = |start| [0, 1, 2].map(|nonce| owed.reaches(keyed, start, nonce));
+    assert_eq!([KeyStart::OwnNonce, KeyStart::Zero].map(reached), [[true, true, false], [false; 3]]);
 }
 
 #[test]
@@ -169,10 +180,10 @@ fn a_nonce_that_an_accounts_code_used_is_owed_too() {
     story.reorg(0);
     let owed = story.ledger.owed_nonces().unwrap();
     assert_eq!(
-        [2, 3].map(|nonce| owed.reaches(flotilla_protocol::Sender::own(HOME, TARGET), nonce)),
+        [2, 3].map(|nonce| owed.reaches(Sender::own(HOME, TARGET), KeyStart::Zero, nonce)),
         [true, false]
     );
-    assert!(!owed.reaches(flotilla_protocol::Sender::own(FAR, TARGET), 2));
+    assert!(!owed.reaches(Sender::own(FAR, TARGET), KeyStart::Zero, 2));
 }
 
 #[test]

@@ -117,7 +117,8 @@ impl Api {
         };
         let (nonce, owed) = self.with_owed(read).await?;
         let Some(owed) = owed else { return Ok(nonce) };
-        let is_owed = self.workers.run(move || Ok(owed.reaches(sender, nonce))).await?;
+        let start = self.mirror.params.key_start();
+        let is_owed = self.workers.run(move || Ok(owed.reaches(sender, start, nonce))).await?;
         if is_owed { Err(RpcError::NonceOwed) } else { Ok(nonce) }
     }
 
