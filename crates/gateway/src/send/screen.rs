@@ -71,8 +71,8 @@ impl Screen {
 }
 
 impl Sender {
-    /// It covers all that the log had committed, unless the gateway is over [`limits::SCREEN_LAG`] behind. Then it can miss
-    /// what executed through another gateway, is not final, and is newer than the ledger.
+    /// It covers all that the log had committed, unless the gateway is over [`limits::SCREEN_LAG`] behind, and so is the full
+    /// one that it asks. Then it can miss what executed through another gateway, is not final, and is newer than the ledger.
     pub async fn screen(&self, shed: Vec<Shed>) -> Vec<Seen> {
         self.screen.ask(shed).await
     }
@@ -91,11 +91,11 @@ impl Sender {
 
     /// Answers within [`limits::SCREEN_TIME`] on a full gateway, whose caller has looked in the ledger.
     pub(super) async fn screen_batch(self: Arc<Self>, batch: Vec<Shed>) -> Vec<Seen> {
-        if let Some(upstream) = &self.upstream {
-            return upstream.screen(batch).await;
-        }
         let deadline = Instant::now() + limits::SCREEN_TIME;
         let stored = async {
+            if let Some(upstream) = &self.upstream {
+                return upstream.screen(batch.clone()).await;
+            }
             match timeout_at(deadline, self.final_slot_to_cover()).await {
                 Ok(Some(finalized)) => self.mirror.seen_stored(&batch, finalized, deadline).await,
                 _ => vec![Seen::Unknown; batch.len()],
