@@ -58,6 +58,8 @@ pub struct Store {
     /// When it last acknowledged a share, or was sent one while it owed nothing.
     heard: Mutex<Instant>,
     shunned_until: Mutex<Option<Instant>>,
+    /// When it last answered a read.
+    answered: Mutex<Option<Instant>>,
 }
 
 impl Store {
@@ -235,6 +237,7 @@ impl Stores {
             uploading: 0.into(),
             heard: Instant::now().into(),
             shunned_until: Mutex::default(),
+            answered: Mutex::default(),
         })
     }
 
@@ -301,6 +304,7 @@ impl Stores {
                     all_answered = false;
                     continue;
                 };
+                *stores[store].answered.lock() = Some(Instant::now());
                 for (place, item) in places.into_iter().zip(items) {
                     if found[place].is_none() && item.is_some() {
                         found[place] = item;
@@ -349,13 +353,20 @@ enum Rank {
     Leader,
     /// It may lack the newest frames.
     Full,
-    Suspect,
+    /// It is shunned, but answers. A reader with a backlog finds every node late.
+    Late,
+    Silent,
+    Down,
 }
 
 impl Choice {
     fn among(stores: &[Arc<Store>], own: &str, leader: &str) -> Self {
         let rank = |store: &Store| match &store.address.name {
-            _ if store.is_suspect() => Rank::Suspect,
+            _ if !store.alive.load(Relaxed) => Rank::Down,
+            _ if store.is_suspect() => match *store.answered.lock() {
+                Some(at) if at.elapsed() < SHUN => Rank::Late,
+                _ => Rank::Silent,
+            },
             name if name == own => Rank::Own,
             _ if !store.has_room.load(Relaxed) => Rank::Full,
             name if name == leader => Rank::Leader,
@@ -373,7 +384,7 @@ impl Choice {
         ranked
             .chunk_by_mut(|one, next| one.1 == next.1)
             .for_each(|equals| equals.rotate_left(turn % equals.len()));
-        ranked.sort_by_key(|&(id, rank)| (rank == Rank::Suspect, !frame.holders.contains(&(id as StoreId))));
+        ranked.sort_by_key(|&(id, rank)| (rank.max(Rank::Full), !frame.holders.contains(&(id as StoreId))));
         ranked.into_iter().map(|(id, _)| id).collect()
     }
 }
@@ -395,5 +406,36 @@ mod tests {
         let orders = [0, 1, 2].map(|turn| choice.order(&frame(Vec::new()), turn));
         assert_eq!(orders, [[1, 3, 4, 0, 2], [3, 4, 1, 0, 2], [4, 1, 3, 0, 2]]);
         assert_eq!(choice.order(&frame(vec![2, 0, 4]), 0), [4, 0, 1, 3, 2]);
+    }
+
+    /// As a gateway that is behind reads extracts. Each voter cuts a few at a time, and a call to a lost one takes seconds to fail.
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_with_a_backlog_does_not_wait_for_a_voter_that_is_gone() {
+        const FRAMES: u32 = 400;
+        const CUT: Duration = Duration::from_millis(8);
+        for is_reported in [true, false] {
+            let test = TestCluster::new(Default::default(), specs(Role::Log, 5));
+            let mut nodes = LogNodes::of(test.cluster.founders());
+            nodes.stores[3].alive = !is_reported;
+            let stores = &Stores::new(test.operator(), &nodes);
+            let cutters = &BTreeMap::from_iter(stores.all().iter().map(|it| (it.address.name.clone(), Semaphore::new(1))));
+            let ask = |peer: Peer, _| async move {
+                if peer.name() == "log-3" {
+                    tokio::time::sleep(Duration::from_secs(3)).await;
+                    return Err(CallError::Unknown("timed out".into()));
+                }
+                let _turn = cutters[peer.name()].acquire().await;
+                tokio::time::sleep(CUT).await;
+                Ok(Ok(vec![Some(())]))
+            };
+            let read = |nth: u32| async move {
+                let (hash, chains) = (FrameHash::repeat_byte(nth as u8), ChainSet::first(1));
+                let frame = FrameRef { hash, slot: 1, holders: Vec::new(), chains, transactions: 1, bytes: 400_000 };
+                stores.gather("log-0", &[frame], 1, || patience(400_000), ask).await.is_ok()
+            };
+            let started = Instant::now();
+            assert!(futures::stream::iter(0..FRAMES).map(read).buffered(64).all(std::future::ready).await);
+            assert!(started.elapsed() < CUT * FRAMES / 2, "{:?}, reported: {is_reported}", started.elapsed());
+        }
     }
 }
