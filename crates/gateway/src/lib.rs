@@ -39,12 +39,11 @@ pub use rpc::serve_bounded;
 pub use send::fence_gateways;
 
 use flotilla_lanes::Tuning;
-use flotilla_log::{LogClient, Select};
+use flotilla_log::LogClient;
 use flotilla_net::{Node, Router, ServeError, listen_ip};
 use flotilla_protocol::{ExtendError, Slot};
 use flotilla_view::{Shards, SharedView, Vetter};
 use futures::future::BoxFuture;
-use futures::{StreamExt, stream};
 use std::{io, net::SocketAddr, sync::Arc};
 
 #[derive(Debug, thiserror::Error)]
@@ -87,19 +86,9 @@ pub fn run_tuned(
     Box::pin(serve(node, None, genesis, tuning))
 }
 
-/// Like [`run`], given what a [`Select::Frames`] follower of the log sees.
+/// Like [`run`], given what a [`Select::Frames`](flotilla_log::Select::Frames) follower of the log sees.
 pub async fn run_on(node: Node, events: Events) -> Result<(), Error> {
     serve(node, Some(events), None, Tuning::default()).await
-}
-
-fn follow_log(log: &LogClient, select: Select) -> Events {
-    // It starts before the wait, so that the gateway holds the slots that become final faster than chain nodes store them.
-    let (log, follower) = (log.clone(), log.follow_ahead(select));
-    let events = async move {
-        log.await_restored_slots().await;
-        stream::unfold(follower, async |mut follower| Some((follower.next().await, follower)))
-    };
-    stream::once(events).flatten().boxed()
 }
 
 async fn serve(
@@ -124,8 +113,6 @@ async fn serve(
     let quotas = clients::Quotas::new(node.cluster.quotas.clone());
     let api = Arc::new(methods::Api::new(mirror.clone(), Some(sender.clone()), workers, genesis, quotas));
     let followed = sender.followed.clone();
-    let select = if node.spec.sends_only { Select::Extracts(sender.session()) } else { Select::Frames };
-    let events = events.unwrap_or_else(|| follow_log(&followed, select));
     let (clients, mut router) = (rpc::clients_beside(node.spec.cache_mib), mirror.fence.route(Router::new()));
     if !node.spec.sends_only {
         router = rpc::serve_tunnels(

@@ -18,6 +18,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustls::{AlertDescription::NoApplicationProtocol, Error::AlertReceived};
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, HashMap},
     io,
     net::SocketAddr,
@@ -25,6 +26,7 @@ use std::{
     time::Duration,
 };
 use tokio::{
+    runtime::Handle,
     sync::watch,
     time::{Instant, timeout, timeout_at},
 };
@@ -40,6 +42,16 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(25);
 /// The same from a chain node to a log node. Hundreds try at once, and no receipt waits for them.
 const CHAIN_RECONNECT_PAUSE: Duration = Duration::from_millis(250);
+
+thread_local! {
+    static HOST: OnceCell<Handle> = const { OnceCell::new() };
+}
+
+/// A connection for calls runs where its first caller did, and all others share it. From now on, those that this thread
+/// opens run on `runtime` instead, so that no other caller waits for this thread or wakes it.
+pub fn host_calls_on(runtime: Handle) {
+    HOST.with(|host| _ = host.set(runtime));
+}
 
 /// The nodes that turned the last attempt to connect away for a reason that lasts.
 pub(crate) type Mismatched = watch::Sender<BTreeMap<String, Mismatch>>;
@@ -197,7 +209,7 @@ struct Dialer {
 impl Dialer {
     fn attempt(self: Arc<Self>, deadline: Instant) -> Attempt {
         let (outcome, attempt) = watch::channel(None);
-        tokio::spawn(timeout_at(deadline, async move {
+        let connect = async move {
             let start = |(stream, key)| Connection::start(stream, key, self.isolation.clone()).into();
             let result = self.connect().await.map(start);
             let failed = |error: io::Error| Outcome::Failed {
@@ -205,7 +217,9 @@ impl Dialer {
                 cause: error.to_string(),
             };
             outcome.send_replace(Some(result.map_or_else(failed, Outcome::Open)));
-        }));
+        };
+        let host = HOST.with(|host| host.get().cloned()).unwrap_or_else(Handle::current);
+        host.spawn(async move { timeout_at(deadline, connect).await });
         attempt
     }
 

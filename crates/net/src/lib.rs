@@ -31,6 +31,7 @@ mod tunnel;
 mod wire;
 
 pub use alarm::Alarm;
+pub use client::host_calls_on;
 pub use clock::WallClock;
 pub use handshake::{ClusterVersion, Mismatch, VERSIONS};
 pub use health::Ready;

@@ -1,8 +1,11 @@
 //! Applies the log's events, in order, in three stages that overlap.
 //!
-//! 1. [`parts`] are read on any threads, ahead of their turn.
-//! 2. The follower's thread adds a frame to the ledger, and gives waiting sends their receipts.
+//! 1. [`parts`] are read ahead of their turn.
+//! 2. The follower adds a frame to the ledger, and gives waiting sends their receipts.
 //! 3. The [`state`] thread applies its writes, and only then publishes the new position.
+//!
+//! The follower has a thread of its own, which also reads the voters' streams. So a usual frame goes from those to its
+//! receipts with no hand-off, each of which would wait for a core, and busy sockets do not put the gateway behind the log.
 //!
 //! Reads wait for the log's committed position, so a client that has a receipt can read its effects. A refusal
 //! waits for a position too, so it cannot overtake a receipt.
@@ -13,9 +16,14 @@ mod state;
 
 use crate::{Error, ledger::Inherited, mirror::Mirror, send::Sender};
 use alloy_primitives::map::B256Set;
-use flotilla_log::{LogClient, LogError, Reached};
+use flotilla_log::{LogClient, LogError, Reached, Select};
 use flotilla_protocol::{Event, Frame, FrameHash, LogIndex, Origins, Redo, RedoSource};
-use futures::{FutureExt, StreamExt, future::OptionFuture, stream, stream::BoxStream};
+use futures::{
+    FutureExt, StreamExt,
+    future::{OptionFuture, ready},
+    stream,
+    stream::BoxStream,
+};
 use parts::Outliners;
 use state::StateThread;
 use std::{
@@ -23,8 +31,10 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-use tokio::{runtime::Handle, sync::oneshot};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::{
+    runtime::{Builder, Handle},
+    sync::oneshot,
+};
 
 const EVENTS_AHEAD: usize = 8;
 const ABANDONED_FRAMES_AHEAD: usize = 16;
@@ -32,34 +42,74 @@ const REREAD_PAUSE: Duration = Duration::from_millis(100);
 
 pub type Events = BoxStream<'static, (LogIndex, Event)>;
 
-/// Dropping the future stops the thread.
+/// Follows the log, unless `events` are given. Dropping the future stops the thread.
 pub async fn follow(
-    events: Events,
+    events: Option<Events>,
     mirror: Arc<Mirror>,
     sender: Arc<Sender>,
     cores: usize,
 ) -> Result<(), Error> {
-    let events = noting_ledger(events, sender.clone());
-    if sender.upstream.is_some() {
-        let task = AbortOnDropHandle::new(tokio::spawn(extracts::apply_all(events, mirror, sender)));
-        return task.await.unwrap_or(Err(Error::FollowerPanicked));
+    let (main, (mut ending, ended)) = (Handle::current(), oneshot::channel());
+    if events.is_none() {
+        // From this runtime, so that they do not count the follower's work.
+        sender.followed.report_round_trips();
     }
-    let outliners = Outliners::start(cores.div_ceil(2).max(2))?;
-    let runtime = Handle::current();
-    let (mut failure, failed) = oneshot::channel();
     let run = move || {
-        let error = runtime.block_on(async {
-            let read_early = sender.followed.early_frames().for_each(async |frame| outliners.expect(&frame));
-            tokio::select! {
-                result = apply_all(events, &mirror, &sender, &outliners) => result.err(),
-                () = read_early => unreachable!("the sender holds the client"),
-                () = failure.closed() => None,
-            }
-        });
-        _ = error.map(|error| failure.send(error));
+        flotilla_net::host_calls_on(main);
+        let follow = || {
+            let mut pool = Builder::new_current_thread();
+            let pool = pool.thread_name("outline").max_blocking_threads(cores.div_ceil(2).max(2)).build();
+            let (pool, own) = (pool?, Builder::new_current_thread().enable_all().build()?);
+            let outliners = Outliners::on(pool.handle().clone());
+            let task = own.spawn(apply(events, mirror, sender, outliners));
+            let result = own.block_on(async {
+                tokio::select! {
+                    result = task => result.unwrap_or(Err(Error::FollowerPanicked)),
+                    () = ending.closed() => Ok(()),
+                }
+            });
+            own.shutdown_background();
+            Ok(result)
+        };
+        let result = follow().map_err(Error::Threads).flatten();
+        _ = ending.send(result);
     };
     std::thread::Builder::new().name("follower".into()).spawn(run).map_err(Error::Threads)?;
-    Err(failed.await.unwrap_or(Error::FollowerPanicked))
+    ended.await.unwrap_or(Err(Error::FollowerPanicked))
+}
+
+async fn apply(
+    events: Option<Events>,
+    mirror: Arc<Mirror>,
+    sender: Arc<Sender>,
+    outliners: Outliners,
+) -> Result<(), Error> {
+    let select = if sender.upstream.is_some() { Select::Extracts(sender.session()) } else { Select::Frames };
+    let events =
+        noting_ledger(events.unwrap_or_else(|| log_events(&sender.followed, select)), sender.clone());
+    if select != Select::Frames {
+        return extracts::apply_all(events, mirror, sender).await;
+    }
+    let read_early = sender.followed.early_frames().for_each(|frame| {
+        outliners.expect(&frame);
+        ready(())
+    });
+    tokio::select! {
+        // What is committed goes first.
+        biased;
+        result = apply_all(events, &mirror, &sender, &outliners) => result,
+        () = read_early => unreachable!("the sender holds the client"),
+    }
+}
+
+fn log_events(log: &LogClient, select: Select) -> Events {
+    // It starts before the wait, so that the gateway holds the slots that become final faster than chain nodes store them.
+    let (log, follower) = (log.clone(), log.follow_ahead(select));
+    let events = async move {
+        log.await_restored_slots().await;
+        stream::unfold(follower, async |mut follower| Some((follower.next().await, follower)))
+    };
+    stream::once(events).flatten().boxed()
 }
 
 /// Frames and seals that come ahead of the ledger leave the index where it was. Any voter may have told of them.
@@ -98,7 +148,7 @@ async fn apply_all(
             let parts = mirror.extend(frame, parts?).map_err(|cause| Error::Frame { slot, cause })?;
             sender.executed(&parts, std::mem::take(&mut origins).as_ref());
             frame_seconds.record(arrived.elapsed());
-            state.write(reached, parts)?;
+            state.write(reached, parts).await?;
         } else if let Event::Origins(of_next) = event {
             origins = of_next;
         } else {
@@ -122,7 +172,7 @@ async fn revoked_by(
     outliners: &Outliners,
 ) -> Result<Inherited, Error> {
     let frames = frames_owed(redo, cursor);
-    let read = async |hash| {
+    let read = |hash| async move {
         let frame = abandoned_frame(log, hash).await?;
         Some((hash, outliners.outline(frame.clone()).await, frame))
     };

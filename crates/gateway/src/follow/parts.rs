@@ -4,46 +4,50 @@
 
 use crate::Error;
 use flotilla_protocol::{EncodedPart, Frame, Outline, PartInfo};
-use futures::future::{TryJoinAll, try_join_all};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, ready, try_join_all},
+};
 use parking_lot::Mutex;
 use std::{
     ops::Range,
     sync::{Arc, Weak},
     time::{Duration, Instant},
 };
-use tokio::{
-    runtime::{Builder, Runtime},
-    task::JoinHandle,
-};
+use tokio::runtime::Handle;
 
 /// A smaller frame takes less time to read than to hand to another thread.
 const SMALL_FRAME_BYTES: u64 = 32 << 10;
 /// A frame is shared out among threads in runs of about this size, which take a millisecond each.
 const RUN_BYTES: u32 = 128 << 10;
+/// The follower reads a frame of one run itself, for as long as that takes one part in this many of its time.
+const OWN_TIME_PARTS: u32 = 3;
 /// The most frames that are read ahead of their commits, and the most bytes in each.
 const EARLY_FRAMES: usize = 16;
 const EARLY_FRAME_BYTES: u64 = 1 << 20;
 /// One that has not been committed in this time gives up its place.
 const EARLY_LIFETIME: Duration = Duration::from_secs(1);
 
-type Reading = TryJoinAll<JoinHandle<Vec<Outline>>>;
+type Reading = BoxFuture<'static, Result<Vec<Outline>, Error>>;
 
-/// The threads that read large frames, oldest first. They are few, so that a redo's frames leave cores for the sockets.
 pub struct Outliners {
-    pool: Runtime,
+    /// Its threads read what the follower has no time for, oldest first. They are few, so that a redo's frames leave
+    /// cores for the sockets.
+    pool: Handle,
+    /// Until then the follower itself reads only small frames.
+    rested_at: Mutex<Instant>,
     /// They are known by address, so a committed frame gets only what was read from its own bytes.
     early: Mutex<Vec<(Weak<Frame>, Instant, Reading)>>,
 }
 
 impl Outliners {
-    pub fn start(threads: usize) -> Result<Self, Error> {
-        let pool = Builder::new_current_thread().thread_name("outline").max_blocking_threads(threads).build();
-        pool.map(|pool| Self { pool, early: Mutex::default() }).map_err(Error::Threads)
+    pub fn on(pool: Handle) -> Self {
+        Self { pool, rested_at: Instant::now().into(), early: Mutex::default() }
     }
 
     /// Starts on a frame that may never be committed.
     pub fn expect(&self, frame: &Arc<Frame>) {
-        if (SMALL_FRAME_BYTES..=EARLY_FRAME_BYTES).contains(&frame.header.body_bytes()) {
+        if frame.header.body_bytes() <= EARLY_FRAME_BYTES {
             let mut early = self.early.lock();
             early.retain(|(_, came, _)| came.elapsed() < EARLY_LIFETIME);
             if early.len() < EARLY_FRAMES {
@@ -53,11 +57,18 @@ impl Outliners {
     }
 
     fn read(&self, frame: &Arc<Frame>) -> Reading {
+        let (bytes, began) = (frame.header.body_bytes(), Instant::now());
+        if bytes < SMALL_FRAME_BYTES || bytes <= RUN_BYTES.into() && began >= *self.rested_at.lock() {
+            let outlines = outline_run(frame, 0..frame.body.len());
+            *self.rested_at.lock() = began + OWN_TIME_PARTS * began.elapsed();
+            return ready(Ok(outlines)).boxed();
+        }
         let start = |run| {
             let frame = frame.clone();
             self.pool.spawn_blocking(move || outline_run(&frame, run))
         };
-        try_join_all(runs(&frame.header.parts).map(start))
+        let started = try_join_all(runs(&frame.header.parts).map(start));
+        started.map(|runs| Ok(runs.or(Err(Error::FollowerPanicked))?.into_iter().flatten().collect())).boxed()
     }
 
     fn take_early(&self, frame: &Arc<Frame>) -> Option<Reading> {
@@ -66,14 +77,9 @@ impl Outliners {
         Some(early.swap_remove(place).2)
     }
 
-    /// Starts on a large frame at once, without being polled.
-    pub fn outline(&self, frame: Arc<Frame>) -> impl Future<Output = Result<Vec<Outline>, Error>> + use<> {
-        let is_small = frame.header.body_bytes() < SMALL_FRAME_BYTES;
-        let started = (!is_small).then(|| self.take_early(&frame).unwrap_or_else(|| self.read(&frame)));
-        async move {
-            let Some(started) = started else { return Ok(outline_run(&frame, 0..frame.body.len())) };
-            Ok(started.await.map_err(|_| Error::FollowerPanicked)?.into_iter().flatten().collect())
-        }
+    /// Starts at once, without being polled.
+    pub fn outline(&self, frame: Arc<Frame>) -> Reading {
+        self.take_early(&frame).unwrap_or_else(|| self.read(&frame))
     }
 }
 
@@ -123,8 +129,9 @@ mod tests {
                 [(chain, Part { dropped, ..Part::new(chain, 0) }.encode().1.0)],
             )
         };
+        let pool = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let (outliners, rivals) =
-            (Outliners::start(1).unwrap(), Vec::from_iter((0..=EARLY_FRAMES).map(rival)));
+            (Outliners::on(pool.handle().clone()), Vec::from_iter((0..=EARLY_FRAMES).map(rival)));
         rivals.iter().for_each(|frame| outliners.expect(frame));
         for (earlier, frame) in rivals.into_iter().enumerate().rev() {
             assert_eq!(

@@ -2,7 +2,8 @@
 
 use alloy_primitives::{Address, Bytes, TxHash};
 use flotilla_protocol::{
-    Chain, ChainIds, EncodedPart, Key, KeyStart, MAX_CHAINS, Redo, RedoSource, Sender, Transaction, Value, authorities,
+    Chain, ChainIds, EncodedPart, Key, KeyStart, MAX_CHAINS, Redo, RedoSource, Sender, Transaction, Value,
+    authorities,
 };
 use foldhash::{HashMap, HashSet, fast::RandomState};
 use std::{

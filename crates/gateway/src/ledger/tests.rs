@@ -5,7 +5,9 @@ use crate::{
     fixtures::{FAR, HOME, SIGNER, Story, TARGET, crossing, transaction},
 };
 use alloy_primitives::B256;
-use flotilla_protocol::{Account, Batch, ChainSet, Changes, Included, Key, KeyStart, RedoSource, Sender, Value};
+use flotilla_protocol::{
+    Account, Batch, ChainSet, Changes, Included, Key, KeyStart, RedoSource, Sender, Value,
+};
 
 #[test]
 fn indexes_run_on_across_frames_and_skip_failed_guests() {

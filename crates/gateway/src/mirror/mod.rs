@@ -196,6 +196,11 @@ impl Mirror {
         self.head.write().ledger.inherit(inherited, redo, cursor);
     }
 
+    /// All that [`Self::observe`] does with a heartbeat.
+    pub fn hear_builder(&self) {
+        self.head.write().progress.heard_builder(Instant::now());
+    }
+
     /// Applies any event but a frame.
     pub fn observe(&self, event: &Event) {
         let mut evicted = Vec::new();

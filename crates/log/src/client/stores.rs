@@ -418,7 +418,9 @@ mod tests {
             let mut nodes = LogNodes::of(test.cluster.founders());
             nodes.stores[3].alive = !is_reported;
             let stores = &Stores::new(test.operator(), &nodes);
-            let cutters = &BTreeMap::from_iter(stores.all().iter().map(|it| (it.address.name.clone(), Semaphore::new(1))));
+            let cutters = &BTreeMap::from_iter(
+                stores.all().iter().map(|it| (it.address.name.clone(), Semaphore::new(1))),
+            );
             let ask = |peer: Peer, _| async move {
                 if peer.name() == "log-3" {
                     tokio::time::sleep(Duration::from_secs(3)).await;
@@ -430,7 +432,8 @@ mod tests {
             };
             let read = |nth: u32| async move {
                 let (hash, chains) = (FrameHash::repeat_byte(nth as u8), ChainSet::first(1));
-                let frame = FrameRef { hash, slot: 1, holders: Vec::new(), chains, transactions: 1, bytes: 400_000 };
+                let frame =
+                    FrameRef { hash, slot: 1, holders: Vec::new(), chains, transactions: 1, bytes: 400_000 };
                 stores.gather("log-0", &[frame], 1, || patience(400_000), ask).await.is_ok()
             };
             let started = Instant::now();
