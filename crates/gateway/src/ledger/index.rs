@@ -3,14 +3,12 @@
 use alloy_primitives::TxHash;
 use flotilla_protocol::{Chain, ChainSet, Outline};
 use indexmap::IndexMap;
+use smallvec::SmallVec;
 
 const LEAST_CAPACITY: usize = 64;
 const HASHES_PER_WORD: usize = 6;
 /// What a table takes for each transaction beside the hash and the place.
 const OVERHEAD_BYTES: usize = 20;
-
-/// Its entries lie in the order added, so fresh memory is faulted in little by little and not all at a seal.
-type Table = IndexMap<TxHash, Place, foldhash::fast::RandomState>;
 
 /// Where in its slot a transaction is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,30 +32,34 @@ impl Place {
 /// Rehashing a large table would stall receipts, so a full one is left as it is and a larger one begun.
 pub(super) struct Index {
     /// Oldest first, and never empty. All of a frame is in one table.
-    tables: Vec<Table>,
+    tables: SmallVec<[Table; 1]>,
+}
+
+struct Table {
+    /// They lie in the order added, so fresh memory is faulted in little by little and not all at a seal.
+    places: IndexMap<TxHash, Place, foldhash::fast::RandomState>,
     /// A Bloom filter that gives each hash one word. Every send is looked for in every held slot, nearly always in vain,
-    /// and unlike the tables' the filters' cache misses overlap.
+    /// and unlike the places' the filters' cache misses overlap.
     filter: Vec<u64>,
 }
 
 impl Index {
     pub fn new(expected: usize) -> Self {
-        let filter = vec![0; (expected / HASHES_PER_WORD).max(LEAST_CAPACITY).next_power_of_two()];
-        Self { tables: vec![table(expected + expected / 8)], filter }
+        Self { tables: [Table::new(expected + expected / 8)].into() }
     }
 
     pub fn add_frame(&mut self, parts: &[Outline]) {
-        for entry in parts.iter().flat_map(|part| &part.entries) {
-            let (word, bits) = self.in_filter(&entry.context.hash);
-            self.filter[word] |= bits;
-        }
         let table = self.table_with_room(parts.iter().map(|part| part.entries.len()).sum());
+        for entry in parts.iter().flat_map(|part| &part.entries) {
+            let (word, bits) = table.in_filter(&entry.context.hash);
+            table.filter[word] |= bits;
+        }
         for part in parts {
             for entry in &part.entries {
                 let (frame, rank, home) = (part.frame, entry.rank, entry.context.home);
                 let success = entry.context.success;
                 let first = Place { frame, rank, home, chains: ChainSet::EMPTY, revisions: 0, success };
-                let place = table.entry(entry.context.hash).or_insert(first);
+                let place = table.places.entry(entry.context.hash).or_insert(first);
                 place.chains.insert(part.chain);
                 place.revisions = entry.revisions.unwrap_or(place.revisions);
             }
@@ -65,11 +67,41 @@ impl Index {
     }
 
     fn table_with_room(&mut self, room: usize) -> &mut Table {
-        let newest = &self.tables[self.tables.len() - 1];
+        let newest = &self.tables[self.tables.len() - 1].places;
         if newest.capacity() - newest.len() < room {
-            self.tables.push(table(room.max(2 * newest.capacity())));
+            self.tables.push(Table::new(room.max(2 * newest.capacity())));
         }
         self.tables.last_mut().expect("there is always a table")
+    }
+
+    #[inline]
+    pub fn place(&self, hash: &TxHash) -> Option<Place> {
+        self.tables
+            .iter()
+            .filter(|table| table.may_have(hash))
+            .find_map(|table| table.places.get(hash))
+            .copied()
+    }
+
+    pub fn len(&self) -> usize {
+        self.tables.iter().map(|table| table.places.len()).sum()
+    }
+
+    pub fn bytes(&self) -> usize {
+        let bytes = |Table { places, filter }: &Table| {
+            places.capacity() * (size_of::<(TxHash, Place)>() + OVERHEAD_BYTES) + size_of_val(&filter[..])
+        };
+        self.tables.iter().map(bytes).sum()
+    }
+}
+
+impl Table {
+    fn new(capacity: usize) -> Self {
+        let capacity = capacity.max(LEAST_CAPACITY);
+        Self {
+            places: IndexMap::with_capacity_and_hasher(capacity, Default::default()),
+            filter: vec![0; (capacity / HASHES_PER_WORD).next_power_of_two()],
+        }
     }
 
     #[inline]
@@ -79,25 +111,8 @@ impl Index {
     }
 
     #[inline]
-    pub fn place(&self, hash: &TxHash) -> Option<Place> {
+    fn may_have(&self, hash: &TxHash) -> bool {
         let (word, bits) = self.in_filter(hash);
-        if self.filter[word] & bits != bits {
-            return None;
-        }
-        self.tables.iter().find_map(|table| table.get(hash)).copied()
+        self.filter[word] & bits == bits
     }
-
-    pub fn len(&self) -> usize {
-        self.tables.iter().map(Table::len).sum()
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.tables.iter().map(Table::capacity).sum::<usize>()
-            * (size_of::<(TxHash, Place)>() + OVERHEAD_BYTES)
-            + size_of_val(&self.filter[..])
-    }
-}
-
-fn table(capacity: usize) -> Table {
-    Table::with_capacity_and_hasher(capacity.max(LEAST_CAPACITY), Default::default())
 }

@@ -202,11 +202,13 @@ impl Json {
     }
 
     /// Writes `prefix`, then a hex quantity.
+    #[inline]
     fn number(&mut self, prefix: &str, value: impl Into<u128>) -> &mut Self {
         let value = value.into();
-        let zeros = (value.leading_zeros() as usize / 4).min(31);
-        let mut digits = hex::Buffer::<16>::new();
-        self.text(prefix).text("\"0x").text(&digits.format(&value.to_be_bytes())[zeros..]).text("\"")
+        let digit =
+            |place: u32| char::from(hex::HEX_CHARS_LOWER[(value >> (4 * place)) as usize % 16] & 0x7f);
+        self.text(prefix).text("\"0x").last.extend((0..=(value | 1).ilog2() / 4).rev().map(digit));
+        self.text("\"")
     }
 
     /// Writes `prefix`, then hex data.

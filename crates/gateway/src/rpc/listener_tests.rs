@@ -159,7 +159,7 @@ async fn a_request_keeps_none_of_the_buffer_that_it_was_read_into() {
     let mut wire = Wire::open(ours, &two_places().admit(Ipv4Addr::LOCALHOST.into()).unwrap(), false);
     let mut client = WebSocketStream::from_raw_socket(theirs, Role::Client, None).await;
     client.send("{}".into()).await.unwrap();
-    assert!(poll_fn(|cx| wire.poll_request(cx)).await.is_ok_and(|request| request.is_unique()));
+    assert!(poll_fn(|cx| wire.poll_request(cx)).await.is_ok_and(|request| request.keep().is_unique()));
 }
 
 #[tokio::test]
@@ -171,7 +171,7 @@ async fn an_idle_socket_holds_nothing_for_its_long_messages_and_loses_none() {
     tokio::spawn(poll_fn(move |cx| -> Poll<Result<(), Ended>> {
         while let Poll::Ready(request) = wire.poll_request(cx)? {
             wire.queue(
-                connection.send(String::from_utf8(request.into()).unwrap().into()),
+                connection.send(String::from_utf8(request.keep().into()).unwrap().into()),
                 Kind::Other,
                 Passes::NONE,
             );

@@ -123,10 +123,11 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
             && let Poll::Ready(request) = wire.poll_request(cx)?
         {
             read += 1;
-            load += weight(&request);
-            let polling = Polling::of(&request);
+            let bytes = request.bytes();
+            load += weight(bytes);
+            let polling = Polling::of(bytes);
             if polling == Polling::Pausable {
-                if sends.gather(&request, weight(&request)) {
+                if sends.gather(bytes, weight(bytes)) {
                     is_cut_short = has_unbatched;
                     continue;
                 }
@@ -134,7 +135,7 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
                 has_unbatched = true;
             }
             let running = if polling == Polling::Pausable { &mut pausable } else { &mut reads };
-            running.push(unconstrained(respond(client, request, polling)));
+            running.push(unconstrained(respond(client, request.keep(), polling)));
         }
         if !is_cut_short {
             sends.submit(read_at);
@@ -212,6 +213,6 @@ fn answer_of(client: &Client, answered: Answered) -> (usize, Option<Answer>) {
     )
 }
 
-fn weight(request: &Bytes) -> usize {
+fn weight(request: &[u8]) -> usize {
     request.len().max(limits::CALL_BYTES)
 }

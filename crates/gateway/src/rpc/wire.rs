@@ -55,6 +55,19 @@ impl From<tungstenite::Error> for Ended {
     }
 }
 
+/// A slice of the library's buffer, so a short call that waited with it would keep all of that.
+pub struct Request(Bytes);
+
+impl Request {
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn keep(self) -> Bytes {
+        Bytes::copy_from_slice(&self.0)
+    }
+}
+
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<S: AsyncRead + AsyncWrite + Unpin + Send> Stream for S {}
 
@@ -143,7 +156,7 @@ impl Wire {
     }
 
     /// A client's silence counts only while this is being polled.
-    pub fn poll_request(&mut self, cx: &mut Context) -> Poll<Result<Bytes, Ended>> {
+    pub fn poll_request(&mut self, cx: &mut Context) -> Poll<Result<Request, Ended>> {
         loop {
             if self.pongs >= UNWRITTEN_PONGS {
                 ready!(self.writer.socket.poll_flush_unpin(cx))?;
@@ -155,13 +168,12 @@ impl Wire {
             let Poll::Ready(message) = message else { break };
             self.quiet = 0;
             match message.ok_or(Ended)?? {
-                // The library's bytes are a slice of its buffer, so a short call that waits would keep all of that.
                 request @ (Message::Text(_) | Message::Binary(_)) => {
                     let mut request = request.into_data();
                     if self.writer.socket.get_mut().was_compressed() {
                         request = inflate_request(&request).or(Err(Ended))?.into();
                     }
-                    return Poll::Ready(Ok(Bytes::copy_from_slice(&request)));
+                    return Poll::Ready(Ok(Request(request)));
                 }
                 Message::Close(_) => self.writer.is_closing = true,
                 control => self.pongs += usize::from(control.is_ping()),

@@ -81,12 +81,8 @@ impl Pending {
         self.bytes -= waiting.raw.len();
         self.flow.windows.release(waiting.place, executed_at);
         self.deadlines.remove(&(waiting.deadline, *hash));
-        self.by_nonce.remove(&(waiting.nonce, *hash));
-        waiting
-            .authorizations
-            .carried
-            .iter()
-            .for_each(|nonce| _ = self.by_authorization.remove(&(*nonce, *hash)));
+        self.by_nonce.remove(waiting.nonce, *hash);
+        waiting.authorizations.carried.iter().for_each(|nonce| self.by_authorization.remove(*nonce, *hash));
         Some(waiting)
     }
 

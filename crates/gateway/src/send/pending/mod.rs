@@ -7,6 +7,7 @@
 //!
 //! [`ending`] says how they leave, and [`flow`] what is admitted.
 
+mod by_nonce;
 mod ending;
 mod flow;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use super::{
 };
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, B64, Bytes, TxHash, map::B256Map};
+use by_nonce::ByNonce;
 use flotilla_lanes::{FairQueue, Place, Recent, Tuning};
 use flotilla_protocol::{
     Chain, Epoch, Overload, Refusal, Sender, Session, Transaction,
@@ -30,7 +32,6 @@ use flotilla_protocol::{
 use flow::Flow;
 use std::{
     collections::{BTreeSet, VecDeque},
-    ops::RangeInclusive,
     time::{Duration, Instant},
 };
 
@@ -71,10 +72,10 @@ pub struct Pending {
     first_deadlines: VecDeque<(Instant, TxHash)>,
     /// When it must look again at the rest.
     deadlines: BTreeSet<(Instant, TxHash)>,
-    /// Those whose signers are known. Two may have the same nonce.
-    by_nonce: BTreeSet<(Nonce, TxHash)>,
+    /// Those whose signers are known.
+    by_nonce: ByNonce,
     /// The authorizations that they carry for other accounts.
-    by_authorization: BTreeSet<(Nonce, TxHash)>,
+    by_authorization: ByNonce,
     /// In order of admission, from the oldest whose signer may be unknown.
     admitted: VecDeque<TxHash>,
     /// By the start of its hash, each transaction that has executed or was left with a builder.
@@ -134,8 +135,8 @@ impl Pending {
             backed_up_since: None,
             first_deadlines: VecDeque::new(),
             deadlines: BTreeSet::new(),
-            by_nonce: BTreeSet::new(),
-            by_authorization: BTreeSet::new(),
+            by_nonce: ByNonce::default(),
+            by_authorization: ByNonce::default(),
             admitted: VecDeque::new(),
             known: Recent::new(KNOWN_TRANSACTIONS),
             unclaimed: Recent::new(UNCLAIMED_TRANSACTIONS),
@@ -210,7 +211,7 @@ impl Pending {
     pub fn take_unrecovered(&mut self, most: usize, now: Instant) -> Vec<Transaction> {
         self.refuse_late(now);
         self.oldest_unrecovered();
-        let mut taken = Vec::new();
+        let mut taken = Vec::with_capacity(most.min(self.intake.len()));
         self.intake.serve(now, |transaction| {
             taken.push(transaction);
             taken.len() < most
@@ -227,7 +228,7 @@ impl Pending {
             Some(signer) => {
                 (waiting.nonce.sender.signer, waiting.stage) = (signer, Stage::Queued);
                 self.outbox.push(waiting.lane, waiting.gas_limit, hash);
-                self.by_nonce.insert((waiting.nonce, hash));
+                self.by_nonce.insert(waiting.nonce, hash);
             }
             None => self.conclude(&hash, Outcome::Refused(Refusal::InvalidSender)),
         }
@@ -237,7 +238,7 @@ impl Pending {
         if authorizations != Authorizations::default()
             && let Some(waiting) = self.waiting.get_mut(hash)
         {
-            self.by_authorization.extend(authorizations.carried.iter().map(|nonce| (*nonce, *hash)));
+            authorizations.carried.iter().for_each(|nonce| self.by_authorization.insert(*nonce, *hash));
             waiting.authorizations = authorizations;
         }
     }
@@ -334,20 +335,14 @@ impl Pending {
 
     /// The nonces of one sender's transactions, in order, each with those of its own authorizations.
     pub fn nonces(&self, sender: Sender) -> Vec<u64> {
-        let used = |(held, hash): &(Nonce, TxHash)| {
-            let more = self.waiting.get(hash).map_or(0, |waiting| waiting.authorizations.own);
-            held.nonce..=held.nonce.saturating_add(more.into())
+        let used = |(nonce, hash): (u64, TxHash)| {
+            let more = self.waiting.get(&hash).map_or(0, |waiting| waiting.authorizations.own);
+            nonce..=nonce.saturating_add(more.into())
         };
-        self.by_nonce.range(all_of(sender)).flat_map(used).collect()
+        self.by_nonce.of(sender).flat_map(used).collect()
     }
 
     pub fn carriers(&self, authority: Sender) -> Vec<(u64, TxHash)> {
-        let carried = self.by_authorization.range(all_of(authority));
-        carried.map(|(carried, hash)| (carried.nonce, *hash)).collect()
+        self.by_authorization.of(authority).collect()
     }
-}
-
-fn all_of(sender: Sender) -> RangeInclusive<(Nonce, TxHash)> {
-    let at = |nonce, byte| (Nonce { sender, nonce }, TxHash::repeat_byte(byte));
-    at(0, 0)..=at(u64::MAX, u8::MAX)
 }
