@@ -591,3 +591,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1172: log disks that filled suddenly stopped seals again](N1172-full-disks-stop-seals-again.md)
 - [N1075: the simulation called a right refusal needless](N1075-a-resend-outran-its-sender.md)
 - [N1063: a new nonce key's pending nonce was too low during a redo](N1063-new-key-during-a-redo.md)
+- [N1070: after a reorg, one sending gateway gave receipts 4 s late](N1070-late-voters-rank-with-a-dead-one.md)

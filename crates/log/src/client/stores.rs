@@ -58,8 +58,6 @@ pub struct Store {
     /// When it last acknowledged a share, or was sent one while it owed nothing.
     heard: Mutex<Instant>,
     shunned_until: Mutex<Option<Instant>>,
-    /// When it last answered a read.
-    answered: Mutex<Option<Instant>>,
 }
 
 impl Store {
@@ -237,7 +235,6 @@ impl Stores {
             uploading: 0.into(),
             heard: Instant::now().into(),
             shunned_until: Mutex::default(),
-            answered: Mutex::default(),
         })
     }
 
@@ -304,7 +301,6 @@ impl Stores {
                     all_answered = false;
                     continue;
                 };
-                *stores[store].answered.lock() = Some(Instant::now());
                 for (place, item) in places.into_iter().zip(items) {
                     if found[place].is_none() && item.is_some() {
                         found[place] = item;
@@ -353,9 +349,8 @@ enum Rank {
     Leader,
     /// It may lack the newest frames.
     Full,
-    /// It is shunned, but answers. A reader with a backlog finds every node late.
-    Late,
-    Silent,
+    /// A reader with a backlog finds every node late, and shuns them all.
+    Shunned,
     Down,
 }
 
@@ -363,10 +358,7 @@ impl Choice {
     fn among(stores: &[Arc<Store>], own: &str, leader: &str) -> Self {
         let rank = |store: &Store| match &store.address.name {
             _ if !store.alive.load(Relaxed) => Rank::Down,
-            _ if store.is_suspect() => match *store.answered.lock() {
-                Some(at) if at.elapsed() < SHUN => Rank::Late,
-                _ => Rank::Silent,
-            },
+            _ if store.is_suspect() => Rank::Shunned,
             name if name == own => Rank::Own,
             _ if !store.has_room.load(Relaxed) => Rank::Full,
             name if name == leader => Rank::Leader,
@@ -410,35 +402,32 @@ mod tests {
 
     /// As a gateway that is behind reads extracts. Each voter cuts a few at a time, and a call to a lost one takes seconds to fail.
     #[tokio::test(start_paused = true)]
-    async fn a_reader_with_a_backlog_does_not_wait_for_a_voter_that_is_gone() {
+    async fn a_reader_with_a_backlog_does_not_wait_for_a_voter_that_is_down() {
         const FRAMES: u32 = 400;
         const CUT: Duration = Duration::from_millis(8);
-        for is_reported in [true, false] {
-            let test = TestCluster::new(Default::default(), specs(Role::Log, 5));
-            let mut nodes = LogNodes::of(test.cluster.founders());
-            nodes.stores[3].alive = !is_reported;
-            let stores = &Stores::new(test.operator(), &nodes);
-            let cutters = &BTreeMap::from_iter(
-                stores.all().iter().map(|it| (it.address.name.clone(), Semaphore::new(1))),
-            );
-            let ask = |peer: Peer, _| async move {
-                if peer.name() == "log-3" {
-                    tokio::time::sleep(Duration::from_secs(3)).await;
-                    return Err(CallError::Unknown("timed out".into()));
-                }
-                let _turn = cutters[peer.name()].acquire().await;
-                tokio::time::sleep(CUT).await;
-                Ok(Ok(vec![Some(())]))
-            };
-            let read = |nth: u32| async move {
-                let (hash, chains) = (FrameHash::repeat_byte(nth as u8), ChainSet::first(1));
-                let frame =
-                    FrameRef { hash, slot: 1, holders: Vec::new(), chains, transactions: 1, bytes: 400_000 };
-                stores.gather("log-0", &[frame], 1, || patience(400_000), ask).await.is_ok()
-            };
-            let started = Instant::now();
-            assert!(futures::stream::iter(0..FRAMES).map(read).buffered(64).all(std::future::ready).await);
-            assert!(started.elapsed() < CUT * FRAMES / 2, "{:?}, reported: {is_reported}", started.elapsed());
-        }
+        let test = TestCluster::new(Default::default(), specs(Role::Log, 5));
+        let mut nodes = LogNodes::of(test.cluster.founders());
+        nodes.stores[3].alive = false;
+        let stores = &Stores::new(test.operator(), &nodes);
+        let cutters =
+            &BTreeMap::from_iter(stores.all().iter().map(|it| (it.address.name.clone(), Semaphore::new(1))));
+        let ask = |peer: Peer, _| async move {
+            if peer.name() == "log-3" {
+                tokio::time::sleep(Duration::from_secs(3)).await;
+                return Err(CallError::Unknown("timed out".into()));
+            }
+            let _turn = cutters[peer.name()].acquire().await;
+            tokio::time::sleep(CUT).await;
+            Ok(Ok(vec![Some(())]))
+        };
+        let read = |nth: u32| async move {
+            let (hash, chains) = (FrameHash::repeat_byte(nth as u8), ChainSet::first(1));
+            let frame =
+                FrameRef { hash, slot: 1, holders: Vec::new(), chains, transactions: 1, bytes: 400_000 };
+            stores.gather("log-0", &[frame], 1, || patience(400_000), ask).await.is_ok()
+        };
+        let started = Instant::now();
+        assert!(futures::stream::iter(0..FRAMES).map(read).buffered(64).all(std::future::ready).await);
+        assert!(started.elapsed() < CUT * FRAMES / 2, "{:?}", started.elapsed());
     }
 }
