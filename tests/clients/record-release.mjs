@@ -71,8 +71,9 @@ async function sendEdgeCases() {
   const proxyOf = (/** @type {number} */ chain, /** @type {Hex} */ target) => slice(keccak256(concat([toHex("flotilla.proxy"), id(chain), target])), 12);
   const codeless = toHex(0xc0de0000 + nonce, { size: 20 });
   const leg = (/** @type {number} */ chain, /** @type {Hex} */ to, /** @type {Hex} */ data) => ({ chainId: BigInt(chainId(chain)), to, value: 1n, data });
+  const naming = (/** @type {number} */ address, /** @type {number} */ key) => ({ address: toHex(address, { size: 20 }), storageKeys: [toHex(key, { size: 32 })] });
   const legs = [leg(2, HISTORY, toHex(sealed, { size: 32 })), leg(3, IDENTITY, `0x${"07".repeat(20_000)}`)];
-  /** @type {{ to?: Hex, data?: Hex, value?: bigint }[]} */
+  /** @type {{ to?: Hex, data?: Hex, value?: bigint, nonce?: number, accessList?: import("viem").AccessList }[]} */
   const calls = [
     { to: HISTORY, data: toHex(sealed, { size: 32 }) },
     system("run", legs),
@@ -85,13 +86,15 @@ async function sendEdgeCases() {
     { to: proxyOf(2, codeless), value: 5n },
     system("open", chainId(2), codeless),
     { to: proxyOf(2, codeless) },
+    // A new nonce key, and an expiry.
+    { to: codeless, nonce: 0, accessList: [naming(0xf10a, nonce + 1), naming(0xf109, Date.now() + 86_400_000)] },
   ];
   /** @type {import("viem").AccessList} */
   const accessList = [{ address: SYSTEM, storageKeys: CHAINS.map(id) }];
   const slots = new Set();
   for (const call of calls) {
     const fees = { gas: 2_000_000n, maxFeePerGas: 10_000_000n, maxPriorityFeePerGas: 1_000n };
-    const raw = await FAUCET.signTransaction({ chainId: chainId(1), nonce: nonce++, accessList, ...fees, ...call });
+    const raw = await FAUCET.signTransaction({ chainId: chainId(1), nonce: call.nonce ?? nonce++, accessList, ...fees, ...call });
     slots.add(Number((await rpc(1, "eth_sendRawTransactionSync", raw)).blockNumber));
   }
   assert.equal(slots.size, 1);
@@ -126,6 +129,7 @@ async function recordAnswers(exported) {
 }
 
 try {
+  flotilla("params", "set", `priority_calls=1:${IDENTITY}:0x12345678`);
   // These reach the archived index.
   const first = await sendEdgeCases();
   if (variant === "--restored") {

@@ -21,7 +21,7 @@ struct Release {
     branch: u64,
 }
 
-const RELEASES: [Release; 7] = [
+const RELEASES: [Release; 8] = [
     Release { fixture: include_bytes!("releases/0.1.0.tar.zst"), rules: Rules::V1, archived: 155, branch: 2 },
     Release { fixture: include_bytes!("releases/0.2.0.tar.zst"), rules: Rules::V2, archived: 312, branch: 2 },
     Release { fixture: include_bytes!("releases/0.3.0.tar.zst"), rules: Rules::V3, archived: 312, branch: 2 },
@@ -39,6 +39,7 @@ const RELEASES: [Release; 7] = [
         branch: 0x664a26cc60fbf,
     },
     Release { fixture: include_bytes!("releases/0.5.0.tar.zst"), rules: Rules::V5, archived: 312, branch: 2 },
+    Release { fixture: include_bytes!("releases/0.6.0.tar.zst"), rules: Rules::V6, archived: 312, branch: 2 },
 ];
 const HOME: Chain = Chain::new(1).unwrap();
 
