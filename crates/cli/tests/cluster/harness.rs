@@ -352,6 +352,14 @@ impl Gateway {
         self.0.call(Some(chain), method, params).unwrap_or_else(|error| panic!("{method}: {error}"))
     }
 
+    /// The same, once chain nodes that are rebuilding their transaction index can answer it.
+    pub fn call_when_indexed(&self, chain: Chain, method: &str, params: &Value) -> Value {
+        until("the index is rebuilt", || match self.0.call(Some(chain), method, params.clone()) {
+            Err(error) if error.to_string().contains("index is being rebuilt") => None,
+            answer => Some(answer.unwrap_or_else(|error| panic!("{method}: {error}"))),
+        })
+    }
+
     /// The receipt of a transaction that must succeed, and not be refused first.
     pub fn send_once(&self, signed: &Signed) -> Value {
         successful(signed, self.try_send(signed))

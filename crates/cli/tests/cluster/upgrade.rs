@@ -74,7 +74,7 @@ fn assert_answers_as_before(dir: &Path, gateway: &Gateway) {
     assert!(answers.as_array().unwrap().len() > 100);
     for old in answers.as_array().unwrap() {
         let chain = serde_json::from_value(old["chain"].clone()).unwrap();
-        let new = gateway.call(chain, old["method"].as_str().unwrap(), old["params"].clone());
+        let new = gateway.call_when_indexed(chain, old["method"].as_str().unwrap(), &old["params"]);
         assert!(includes(&new, &old["result"]), "it was {old}\nand is {new}");
     }
 }
@@ -162,7 +162,7 @@ fn restore(release: &Release) {
     assert!(receipts.len() > 100);
     for old in receipts {
         let chain = serde_json::from_value(old["chain"].clone()).unwrap();
-        let new = gateway.call(chain, "eth_getTransactionReceipt", old["params"].clone());
+        let new = gateway.call_when_indexed(chain, "eth_getTransactionReceipt", &old["params"]);
         let expected =
             if slot_of(&old["result"]) <= release.archived { &old["result"] } else { &Value::Null };
         assert!(includes(&new, expected), "it was {old}\nand is {new}");
@@ -191,7 +191,7 @@ fn redo(release: &Release) {
 
     let (answers, mut redone) = (read_json(&dir.join("answers.json")), 0);
     for old in answers.as_array().unwrap().iter().filter(|old| old["method"] == "eth_getTransactionReceipt") {
-        let ask = |method| gateway.call(HOME, method, old["params"].clone());
+        let ask = |method| gateway.call_when_indexed(HOME, method, &old["params"]);
         let is_final = |status: &Value| status["state"] == "final";
         until("it is final", || Some(ask("flotilla_getTransactionStatus")).filter(is_final));
         if old["chain"] != json!(HOME) {
