@@ -28,6 +28,7 @@ A filter's rarest position is read first, and the others only for the blocks tha
 ## Wrong guesses
 
 - A merge first started again at any failed request. A month's run makes about a million, so it would never have ended. It now repeats the request.
+- A server's requests wait for the stores on blocking threads, 64 of them for a lookup at `/any`, and the stores' reads need such threads too. They could all be taken, so the stores now have a runtime of their own. That was found by reading: 900 requests at once did not hang the old server.
 - The `parquet` crate was expected to refuse any malformed page. The fuzz target made it panic within 30,000 inputs, on a delta-encoded page that claims no values. Pages are now checked before they are decoded, and 400,000 inputs pass.
 
 ## Measured
@@ -35,5 +36,16 @@ A filter's rarest position is read first, and the others only for the blocks tha
 [The manual](../docs/build/history.md#searching) has the searches. Their rows are made up, but go through the real writer and merger, into SeaweedFS. There is one term for each transaction, of 500,000 users. The slots were chosen to be the worst case for their number: 4,095 is 15 runs at each of three levels.
 
 With no added delay, the rare log among 100 million took 132 to 312 ms. A starting server found those 45 runs in 0.1 s, or in 2.0 s at 20 ms a request, and a search in those first seconds waits for that. Writing and merging the 100 million rows took 170 s of CPU and 281 MB.
+
+On 84,000 real transactions of `tidewater.toml`, with 64 chains and 20,000 users, in a directory in memory and at `opt-level` 1:
+
+| | Before | After |
+|---|---|---|
+| `index`, CPU for a transaction | 88 to 98 µs | 118 and 146 µs |
+| The slots' files, a transaction | 86 bytes | 86, and 39 for hashes, 24 for terms and 129 for parties |
+| A new server's first rare log at `/any`, once | 5.7 s, and not yet at the end | 0.47 s |
+| A receipt by hash at `/any` | None | 10 to 25 ms |
+
+A transaction there has 2.2 terms, so the made-up rows have under half as many as real ones. That changes how many files a run has, and not how many a search opens.
 
 Runs of levels 4 and 5 were never made, and nothing ran on AWS.

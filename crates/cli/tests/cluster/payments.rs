@@ -22,7 +22,7 @@ fn indexer(rig: &Rig, log: &str, flags: &[&str]) -> Running {
 struct Server {
     http: Http,
     process: Running,
-    _ports: Ports,
+    ports: Ports,
 }
 
 impl Server {
@@ -33,11 +33,7 @@ impl Server {
         let log = tempfile::NamedTempFile::new_in(rig.path("")).unwrap().keep().unwrap().1;
         let mut process = Running::start(history, &log);
         process.prints("ready");
-        Self {
-            http: Http::new(&format!("http://127.0.0.1:{port}"), Duration::from_secs(60)),
-            process,
-            _ports: ports,
-        }
+        Self { http: Http::new(&format!("http://127.0.0.1:{port}"), Duration::from_secs(60)), process, ports }
     }
 }
 
@@ -152,8 +148,21 @@ fn a_cursor_outlasts_a_restore_unless_that_gave_up_what_it_has_read() {
     });
     server = Server::start(&rig);
     // The payment that was given up is made again.
-    let last = rig.send(1).max(given_up + 1);
+    let again = rig.send(1);
+    let last = again.max(given_up + 1);
     assert_eq!(careful.reads_through(&server, last), [0, 1]);
     hasty.fails(&server, last, "that a restore gave up");
+    // Searches know only of that one, in merged runs too.
+    careful.reads_through(&server, last + 20);
+    let method = "flotilla_getTransactionsByAddress";
+    let request =
+        json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": [Address::with_last_byte(101)]});
+    let any = format!("http://127.0.0.1:{}/any", server.ports.first);
+    let mut reply = ureq::post(any).content_type("application/json").send(request.to_string()).unwrap();
+    let list: Value = serde_json::from_str(&reply.body_mut().read_to_string().unwrap()).unwrap();
+    let [listed] = &list["result"]["transactions"].as_array().unwrap()[..] else { panic!("{list}") };
+    let receipt: Value =
+        server.http.call(Some(OTHER), "eth_getTransactionReceipt", json!([listed["hash"]])).unwrap();
+    assert_eq!([&listed["blockNumber"], &receipt["blockNumber"]], [&json!(U64::from(again)); 2]);
     assert_eq!(hasty.rounds, [0, 1]);
 }
