@@ -11,6 +11,7 @@ use super::{
     ending::{Ending, Latch},
     forecast::Steps,
     guess::{Guess, Scratch, Setting},
+    helpers::Helpers,
     lookahead::{self, Line},
     postponed::Postponed,
     shared::Serial,
@@ -26,7 +27,6 @@ use crate::{
 use alloy_consensus::Transaction as _;
 use flotilla_protocol::{Chain, Changes, Included, StateReader, Transaction};
 use parking_lot::{Mutex, MutexGuard};
-use rayon::ThreadPool;
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::{
@@ -124,7 +124,7 @@ pub struct Ran {
 
 pub struct Call<'c, 'a, S> {
     setting: &'c Setting<'a, S>,
-    pool: &'c ThreadPool,
+    pool: &'c Helpers,
     /// The calling thread's, and one for each thread of the pool that may help.
     scratch: &'c [Arc<Mutex<Scratch>>],
     offer: &'a [Arc<Transaction>],
@@ -156,7 +156,7 @@ impl<T: Default> Drop for Release<'_, T> {
 impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
     pub fn new(
         setting: &'c Setting<'a, S>,
-        (pool, scratch): (&'c ThreadPool, &'c [Arc<Mutex<Scratch>>]),
+        (pool, scratch): (&'c Helpers, &'c [Arc<Mutex<Scratch>>]),
         (offer, chunks): (&'a [Arc<Transaction>], &'c [Chunk<'a>]),
         lines: &'c [Line],
     ) -> Self {
@@ -196,7 +196,8 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         write: Option<Write>,
     ) -> Ran {
         let scratch = self.scratch;
-        let (mut roll, notes) = self.pool.in_place_scope(|scope| {
+        let help = |helper: usize| self.help(1 + helper, &mut scratch[1 + helper].lock());
+        let (mut roll, notes) = self.pool.scope(&help, |recruit_one| {
             let mut committer = Committer::new((self.setting, self.offer), &mut serial, start);
             let _release = (Release(&self.ending), Release(&self.postponed));
             let _set = self.all_committed.guard();
@@ -204,10 +205,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             let mut recruit = |wanted: usize| {
                 for _ in threads - self.gone.load(Ordering::Relaxed)..wanted.min(scratch.len()) {
                     threads += 1;
-                    scope.spawn(|_| {
-                        let thread = rayon::current_thread_index().expect("helpers run in the pool");
-                        self.help(1 + thread, &mut scratch[1 + thread].lock());
-                    });
+                    recruit_one();
                 }
             };
             recruit(self.threads);
@@ -262,7 +260,8 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             self.finish(own, scratch);
             (roll, notes)
         });
-        // A helper may have gone at the last moment.
+        // A helper may never have begun, or may have gone at the last moment.
+        self.run_last_lines(&mut scratch[0].lock());
         self.build_left_behind(&mut scratch[0].lock());
         let Ending { lines, chains, .. } = self.ending.into_inner().unwrap_or_default();
         lines.into_iter().for_each(|line| line.report(&mut roll.left_out));
@@ -316,13 +315,18 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
         committer.stats.committing += started.elapsed();
     }
 
-    fn help(&self, thread: usize, scratch: &mut Scratch) {
-        let (mut own, Setting { plain, state, time, .. }) = (VecDeque::new(), self.setting);
+    /// Unless another thread has taken them.
+    fn run_last_lines(&self, scratch: &mut Scratch) {
+        let Setting { plain, state, time, .. } = self.setting;
         if self.lines.1.swap(false, Ordering::Relaxed) {
             let deadline = plain.clock.now().saturating_add(*time / lookahead::SHARE);
             self.lines.0.iter().for_each(|line| line.run(self.setting, *state, deadline, scratch));
         }
-        let mut is_guessing = true;
+    }
+
+    fn help(&self, thread: usize, scratch: &mut Scratch) {
+        self.run_last_lines(scratch);
+        let (mut own, mut is_guessing) = (VecDeque::new(), true);
         loop {
             let committed = self.committed.load(Ordering::Acquire);
             let has_lead = self.next.load(Ordering::Relaxed) > committed + LEAD;

@@ -15,6 +15,7 @@ mod drafting;
 mod ending;
 mod forecast;
 mod guess;
+mod helpers;
 mod learner;
 mod lessons;
 mod lookahead;
@@ -208,13 +209,13 @@ impl Parallel {
         let scratch = &self.scratch[..if has_run_ahead { 1 } else { self.scratch.len() }];
         let entries =
             scratch.iter().flat_map(|scratch| std::mem::take(&mut scratch.lock().entries)).collect();
-        let mut memory = self.shared.memory.lock();
         if !has_run_ahead {
-            Arc::make_mut(&mut memory.setbacks).next_call(&notes.postponed);
+            Arc::make_mut(&mut self.shared.memory.lock().setbacks).next_call(&notes.postponed);
         }
         let transactions = std::mem::take(&mut notes.postponed).merge(others, &roll.left_out);
         let batch = Batch { transactions, changes, ..Batch::default() };
-        let wanted = memory.read_ahead.after_call(state, &batch, (&roll.left_out, &entries));
+        let wanted = self.shared.read_ahead.lock().after_call(state, &batch, (&roll.left_out, &entries));
+        let mut memory = self.shared.memory.lock();
         memory.guide.note_misses(offer, &roll.left_out, &entries);
         memory.lines = std::mem::take(&mut notes.lines);
         memory.end_call(notes, &batch.transactions, has_run_ahead);

@@ -8,6 +8,7 @@ use super::{
     commit::Notes,
     contention::Contention,
     guess::{Scratch, Setting},
+    helpers::Helpers,
     lessons::Lessons,
     lookahead::Line,
     postponed::Setbacks,
@@ -28,7 +29,6 @@ use flotilla_machine::Env;
 use flotilla_protocol::{Included, StateReader};
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::{
     io,
     sync::{Arc, atomic::AtomicU64},
@@ -40,11 +40,13 @@ const REVIEW_CALLS: u64 = 8;
 
 pub struct Shared {
     pub options: Options,
-    pub pool: ThreadPool,
+    pub pool: Helpers,
     /// One for each of the pool's threads.
     pub helpers: Vec<Arc<Mutex<Scratch>>>,
     pub serial: Mutex<Serial>,
     pub memory: Mutex<Memory>,
+    /// It looks at every write, which no turn must wait for.
+    pub read_ahead: Mutex<ReadAhead>,
     /// How many calls that ran ahead have ended their turns.
     pub turns: AtomicU64,
 }
@@ -75,7 +77,6 @@ pub struct Memory {
     slow: Marked,
     contention: Contention,
     pub guide: Guide,
-    pub read_ahead: ReadAhead,
     /// Those that the last call had no time for.
     pub lines: Vec<Line>,
     pub roughness: Roughness,
@@ -100,10 +101,6 @@ pub struct Advice {
 impl Shared {
     pub fn start(options: Options) -> io::Result<Self> {
         let helpers = options.threads.get() - 1;
-        let pool = ThreadPoolBuilder::new()
-            .num_threads(helpers.max(1))
-            .thread_name(|at| format!("engine-{at}"))
-            .start_handler(|at| flotilla_workers::cores::pin(1 + at));
         let serial = Serial {
             lessons: Lessons::start()?,
             tallies: Vec::new(),
@@ -116,10 +113,11 @@ impl Shared {
         let library = Library::new(options.library_bytes);
         Ok(Self {
             options,
-            pool: pool.build().map_err(io::Error::other)?,
+            pool: Helpers::start(helpers)?,
             helpers: (0..helpers).map(|_| Arc::new(Scratch::new(&library.calls).into())).collect(),
             serial: serial.into(),
             memory: Memory { library: library.into(), ..Memory::default() }.into(),
+            read_ahead: Mutex::default(),
             turns: AtomicU64::new(0),
         })
     }
