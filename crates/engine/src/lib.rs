@@ -45,7 +45,7 @@ pub use load::Load;
 pub use options::{Forecasts, Options, Stats};
 pub use outcome::{LeftOut, Limits, Order, Outcome};
 pub use scout::Scout;
-pub use turn::{Committed, Turn};
+pub use turn::{Committed, Turn, Writes};
 
 use alloy_primitives::{TxHash, map::B256Map};
 use flotilla_machine::{Env, Machine};

@@ -1,6 +1,10 @@
 //! One frame's way through a worker.
 
-use super::{Entry, Shared, Summary, relay::Leg};
+use super::{
+    Entry, Shared, Summary,
+    overlay::{Layer, Layers, Overlay},
+    relay::Leg,
+};
 use crate::{
     assembler::Encoded,
     budget::{Room, Spent},
@@ -11,9 +15,9 @@ use crate::{
 };
 use alloy_primitives::TxHash;
 use flotilla_engine::{Committed, Engine, Fork, LeftOut, Limits, Load, Order, Outcome, Turn};
-use flotilla_protocol::{SlotEnv, Transaction};
+use flotilla_protocol::{Chain, Key, SlotEnv, Transaction, Value};
 use flotilla_view::{ChainKey, Written};
-use parking_lot::MutexGuard;
+use parking_lot::RwLockReadGuard;
 use std::{
     sync::Arc,
     time::{Duration, Instant},
@@ -46,7 +50,8 @@ pub struct Task {
     pub(super) shared: Arc<Shared>,
     /// What the plan's room already counts of the baton's total.
     pub(super) settled: Spent,
-    pub(super) commit: Leg<Spent>,
+    pub(super) commit: Leg<(Spent, Layers)>,
+    pub(super) write: Leg<()>,
     pub(super) entry: Leg<()>,
     pub(super) encoder: oneshot::Sender<Encoded>,
 }
@@ -75,14 +80,19 @@ pub struct Made {
 struct Commit<'a, F> {
     plan: &'a Plan,
     shared: &'a Shared,
+    overlay: &'a Overlay<'a>,
     settled: Spent,
     before_waiting: Option<F>,
     /// `None` once its turn has ended.
-    leg: Option<Leg<Spent>>,
+    leg: Option<Leg<(Spent, Layers)>>,
+    write: Option<Leg<()>>,
     /// With when that began.
-    open: Option<(MutexGuard<'a, bool>, Instant)>,
+    open: Option<(RwLockReadGuard<'a, bool>, Instant)>,
     /// The baton. `None` if it is void.
     spent: Option<Spent>,
+    /// Those that the next turn may need, and this frame's own until the view has it.
+    layers: Layers,
+    own: Option<Arc<Layer>>,
     written: Option<Written>,
 }
 
@@ -94,23 +104,28 @@ impl Task {
         before_waiting: impl FnOnce(),
         report: impl FnOnce(Done),
     ) {
-        let Self { mut plan, turn, shared, settled, commit, entry, encoder } = self;
+        let Self { mut plan, turn, shared, settled, commit, write, entry, encoder } = self;
         let (engine, cells, started) = (plan.engine.clone().engine(engine), &shared.cells, Instant::now());
         faults::crash_if_called(faults.crash_address(), &plan.offer);
+        let overlay = &Overlay::new(cells);
         let mut commit = Commit {
             plan: &plan,
             shared: &shared,
+            overlay,
             settled,
             before_waiting: Some(before_waiting),
             leg: Some(commit),
+            write: Some(write),
+            layers: Layers::new(),
+            own: None,
             open: None,
             spent: None,
             written: None,
         };
         let Plan { env, offer, room, .. } = &plan;
         let outcome = match plan.manner {
-            Manner::Ahead => engine.execute_ahead(cells, env, offer, (plan.limits(*room), &mut commit)),
-            Manner::Alone => engine.execute_in_turn(cells, env, offer, &mut commit),
+            Manner::Ahead => engine.execute_ahead(overlay, env, offer, (plan.limits(*room), &mut commit)),
+            Manner::Alone => engine.execute_in_turn(overlay, env, offer, &mut commit),
         };
         let (spent, written) = (commit.spent, commit.written.take());
         drop(commit);
@@ -156,12 +171,19 @@ impl Plan {
     }
 }
 
+impl<F> Commit<'_, F> {
+    fn write_to_view(&mut self, writes: &[(Chain, Key, Value)]) {
+        let writes = writes.iter().map(|(chain, key, value)| (*chain, key, value));
+        self.written = Some(Stage::Writes.time(|| self.shared.cells.write(writes)));
+    }
+}
+
 impl<F: FnOnce()> Turn for Commit<'_, F> {
     fn begin(&mut self) -> Option<Limits> {
         (self.before_waiting.take()?)();
-        let spent = Stage::Waiting.time(|| self.leg.as_ref()?.take())?;
-        self.open = Some((Some(self.shared.is_open.lock()).filter(|is_open| **is_open)?, Instant::now()));
-        self.spent = Some(spent);
+        let (spent, layers) = Stage::Waiting.time(|| self.leg.as_ref()?.take())?;
+        self.open = Some((Some(self.shared.is_open.read()).filter(|is_open| **is_open)?, Instant::now()));
+        (self.spent, self.layers) = (Some(spent), self.overlay.cover(layers));
         Some(self.plan.limits(self.plan.room.after(spent - self.settled)))
     }
 
@@ -170,8 +192,10 @@ impl<F: FnOnce()> Turn for Commit<'_, F> {
         if lent.is_some() && !Lent::accepts(left_out) {
             self.spent = None;
         } else if lent.is_some() || left_out.len() < self.plan.offer.len() {
-            let writes = writes.iter().map(|(chain, key, value)| (*chain, key, value));
-            self.written = Some(Stage::Writes.time(|| self.shared.cells.write(writes)));
+            match self.plan.manner {
+                Manner::Ahead => self.layers.push(self.own.insert(Layer::new(writes)).clone()),
+                Manner::Alone => self.write_to_view(&writes),
+            }
             let dropped = lent.map_or(0, Lent::most_dropped);
             self.spent = self.spent.map(|spent| spent.and_frame(gas_used, load, dropped));
         }
@@ -180,10 +204,26 @@ impl<F: FnOnce()> Turn for Commit<'_, F> {
     fn end(&mut self) {
         let began = self.open.take().expect("its turn has begun").1;
         if let Some((leg, spent)) = self.leg.take().zip(self.spent) {
-            leg.pass(spent);
+            leg.pass((spent, std::mem::take(&mut self.layers)));
         }
         Stage::InTurn.record(began.elapsed());
         metrics::counter!("flotilla_builder_turn_microseconds_total")
             .increment(began.elapsed().as_micros() as u64);
+    }
+
+    fn flush(&mut self) -> bool {
+        let leg = self.write.take().filter(|leg| self.spent.is_some() && leg.take().is_some());
+        let is_open = self.shared.is_open.read();
+        let Some(leg) = leg.filter(|_| *is_open) else {
+            self.spent = None;
+            return false;
+        };
+        let own = self.own.take();
+        if let Some(own) = &own {
+            self.write_to_view(&own.writes);
+            own.retire();
+        }
+        leg.pass(());
+        true
     }
 }

@@ -134,7 +134,7 @@ impl Parallel {
         let mut write = |cells: &Cells, roll: &Roll| {
             let writes =
                 Vec::from_iter(cells.net_writes().map(|(mark, key, value)| (mark.chain(), key, value)));
-            turn.write(Committed::new(&writes, roll));
+            turn.write(Committed::new(writes, roll));
         };
         let outcome = self.execute(plain, (state, state), transactions, limits, Some(&mut write));
         turn.end();
@@ -149,7 +149,7 @@ impl Parallel {
         turn: &mut impl Turn,
     ) -> Option<Outcome> {
         let (shared, scratch) = (&*self.shared, &self.scratch[..1]);
-        let since = shared.turns.load(Acquire);
+        let since = shared.flushed.load(Acquire);
         let mut memory = shared.memory.lock();
         memory.guide.publish(plain.env, state);
         let advice = memory.advice_ahead(shared.options, plain.env);
@@ -186,10 +186,12 @@ impl Parallel {
                     writes.push((mark.chain(), key, value));
                 }
                 self.long = end_commit(shared, serial, &advice.library, (roll, notes));
-                // It is counted before the next turn can begin, but only once the state has the writes.
-                turn.write(Committed::new(&writes, roll));
+                turn.write(Committed::new(writes, roll));
                 shared.turns.store(last + 1, Release);
                 turn.end();
+                if turn.flush() {
+                    shared.flushed.fetch_max(last + 1, Release);
+                }
             },
             None,
         );

@@ -49,6 +49,8 @@ pub struct Shared {
     pub read_ahead: Mutex<ReadAhead>,
     /// How many calls that ran ahead have ended their turns.
     pub turns: AtomicU64,
+    /// A draft that begins now sees the writes of so many of them.
+    pub flushed: AtomicU64,
 }
 
 pub struct Serial {
@@ -119,6 +121,7 @@ impl Shared {
             memory: Memory { library: library.into(), ..Memory::default() }.into(),
             read_ahead: Mutex::default(),
             turns: AtomicU64::new(0),
+            flushed: AtomicU64::new(0),
         })
     }
 }
