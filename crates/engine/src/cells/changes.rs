@@ -64,7 +64,7 @@ impl Cells<'_> {
     }
 
     /// Other cores wrote these cells and their origins, and this way they arrive together.
-    fn prefetch(&self, cells: &[CellId]) {
+    pub(super) fn prefetch(&self, cells: &[CellId]) {
         black_box(cells.iter().map(|cell| self.table.origin(*cell)).fold(0, u32::wrapping_add));
         black_box(cells.iter().map(|cell| self.first(*cell).touch()).fold(0, u64::wrapping_add));
     }

@@ -93,9 +93,14 @@ impl<'a> Chunk<'a> {
     pub fn refresh(&self, cells: &mut Cells, state: &impl StateReader, may_be_stale: impl Fn(Mark) -> bool) {
         let (_, Findings { drafts, found, .. }) = self.findings.get().expect("it is guessed");
         assert_eq!(drafts.marks.len(), found.len(), "each mark has its key");
+        // Nearly all of this is waiting for memory that other cores wrote, so each step loads its lines together.
+        let mut suspects = Vec::with_capacity(drafts.marks.iter().filter(|mark| may_be_stale(**mark)).count());
+        suspects.extend(drafts.marks.iter().zip(found).filter(|(mark, _)| may_be_stale(**mark)));
+        suspects.iter().for_each(|(_, saw)| prefetch(*saw));
+        let unknown = suspects.iter().filter(|(mark, _)| cells.find(**mark).is_none());
+        state.prefetch(&Vec::from_iter(unknown.map(|(_, saw)| (saw.chain, saw.key()))));
         let mut refresh = |mark, saw: &_| cells.refresh(mark, saw, state);
-        let drafted = drafts.marks.iter().zip(found).filter(|(mark, _)| may_be_stale(**mark));
-        drafted.for_each(|(mark, saw)| refresh(*mark, saw));
+        suspects.into_iter().for_each(|(mark, saw)| refresh(*mark, saw));
         self.guesses.wait().lock().0.iter().for_each(|guess| guess.visit_reads(&may_be_stale, &mut refresh));
     }
 
