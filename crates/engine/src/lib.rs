@@ -279,6 +279,11 @@ impl Engine {
         self.shared().map_or(1.0, |shared| shared.memory.lock().roughness.share())
     }
 
+    /// Whether the last call had more use for helpers than to draft: for forecasts, postponed reruns, or heavy or long transactions.
+    pub fn needs_helpers(&self) -> bool {
+        self.shared().is_none_or(|shared| shared.memory.lock().needs_helpers())
+    }
+
     /// The long transaction that has its keys reserved. It loses them, and so its run, unless it is soon offered again.
     pub fn reserving(&self) -> Option<TxHash> {
         match &self.kind {

@@ -57,7 +57,7 @@ impl Term {
         } else if has_redo && (!has_new || redo.is_some_and(|redo| redo.has_turn(self.redo_turn(now), now))) {
             (Next::Redo, redo.is_some_and(|redo| redo.can_lend(head)))
         } else {
-            (has_new.then_some(Next::New)?, redo.is_none())
+            (has_new.then_some(Next::New)?, redo.is_none() && self.is_worth_joining())
         };
         let can_join = can_run_ahead && self.manner(head) == Manner::Ahead && flights.has_room(head.workers);
         (flights.is_empty() || can_join).then_some(next)
@@ -87,7 +87,7 @@ impl Term {
         let began = newest.unwrap_or(self.run.frame_began);
         let on_their_way = began.saturating_duration_since(self.outbox.waiting_since().or(oldest)?);
         let until = began + (on_their_way.min(OVERDUE) / OVERLAPPING).max(OVERLAP_AFTER);
-        (now < until && self.pool.lines.ready() < self.frame_sizes(head, now).0).then_some(until)
+        (now < until && self.pool.lines.ready() < self.frame_sizes(head).0).then_some(until)
     }
 
     /// Starts at most one frame, or seals the slot.

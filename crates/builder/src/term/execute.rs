@@ -2,7 +2,12 @@
 //!
 //! A worker executes it. The sequencer does so itself if it has none, and in a redo, where the engine reads the owed keys.
 
-use super::{Term, build::RETRY_GAP, flights::Flight};
+use super::{
+    Term,
+    build::RETRY_GAP,
+    flights::Flight,
+    gait::{Footing, Gait},
+};
 use crate::{
     assembler::Submitters,
     effect::{Effect, Job, Packing},
@@ -20,20 +25,21 @@ use flotilla_protocol::{Batch, SlotEnv};
 use flotilla_view::ChainKey;
 use std::{
     mem::take,
+    ops::Range,
     time::{Duration, Instant},
 };
 
 /// How long one frame may execute, or commit if it is drafted ahead.
 const FRAME_TIME: Duration = Duration::from_millis(10);
-/// A frame that runs ahead is full with this many transactions. While the log is slow it takes up to the second figure, which
-/// costs the log less, but takes 9 ms longer to execute.
-const AHEAD: (usize, usize) = (512, 1024);
-const SLOW_LOG: Duration = Duration::from_millis(100);
-/// While no frame is out and none is full, one with this many transactions is done sooner with the engine's helpers.
-const WORTH_HELPERS: usize = 96;
-/// Frames start to run ahead once fewer than one transaction in so many is [rough](flotilla_engine::Engine::roughness), and
-/// stop at the second figure. Older drafts are spoiled more often.
-const SMOOTH: [usize; 2] = [24, 12];
+/// A frame that runs ahead does not wait for the log once it has this many transactions. To join several that are out, it
+/// needs as many for each: those are short of cores or waiting for their turns, and every node pays for each frame.
+const AHEAD: usize = 512;
+/// It takes more only up to this much gas, going by the last frame, since one thread must draft and commit them in time.
+const AHEAD_GAS: u64 = 128_000_000;
+/// How many [staggered](Gait::Staggered) frames may be out. Drafting one takes about twice as long as committing it.
+const STAGGERED: usize = 3;
+/// While the workers are not busy, a frame of such a size is done sooner with the engine's helpers. More is a backlog.
+const WORTH_HELPERS: Range<usize> = 96..1024;
 /// One included transaction in this many has its wait recorded.
 const SAMPLE_EVERY: usize = 61;
 
@@ -48,29 +54,41 @@ struct Fate {
 impl Term {
     /// Of the next frame that a worker takes. While verifiers set the pace, each must know what the last has used.
     pub(super) fn manner(&self, head: &Head) -> Manner {
-        let is_paced = head.pace.is_on() && self.run.redo.is_none();
-        let has_idle_cores = self.run.redo.is_none()
-            && self.run.flights.is_empty()
-            && (WORTH_HELPERS..threshold(AHEAD.0)).contains(&self.pool.lines.ready());
-        if self.is_smooth && head.workers > 1 && !is_paced && !has_idle_cores {
-            Manner::Ahead
-        } else {
-            Manner::Alone
-        }
+        let runs_ahead = match self.gait {
+            gait if self.run.redo.is_some() => gait == Gait::Smooth,
+            _ if head.pace.is_on() => false,
+            Gait::Smooth => {
+                self.crowd.is_busy() || self.has_backlog() || self.pool.lines.ready() < WORTH_HELPERS.start
+            }
+            Gait::Staggered(_) => true,
+            Gait::Single(_) => false,
+        };
+        if runs_ahead && head.workers > 1 { Manner::Ahead } else { Manner::Alone }
     }
 
-    pub(super) fn note_roughness(&mut self, roughness: f64) {
-        self.is_smooth = roughness * (threshold(SMOOTH[usize::from(self.is_smooth)]) as f64) < 1.0;
+    fn has_backlog(&self) -> bool {
+        self.pool.lines.ready() >= threshold(WORTH_HELPERS.end)
     }
 
     /// How many new transactions fill a frame, and the most that it takes.
-    pub(super) fn frame_sizes(&self, head: &Head, now: Instant) -> (usize, usize) {
-        let is_log_slow = self.outbox.waiting_since().is_some_and(|since| now >= since + SLOW_LOG);
+    pub(super) fn frame_sizes(&self, head: &Head) -> (usize, usize) {
         match self.manner(head) {
-            Manner::Ahead if self.run.redo.is_none() => {
-                (threshold(AHEAD.0).max(2), if is_log_slow { AHEAD.1 } else { AHEAD.0 })
-            }
+            Manner::Ahead if self.run.redo.is_none() => (threshold(AHEAD).max(2), self.most_ahead()),
             _ => (FRAME_TRANSACTIONS, FRAME_TRANSACTIONS),
+        }
+    }
+
+    fn most_ahead(&self) -> usize {
+        let fitting = if self.gait == Gait::Smooth { AHEAD_GAS.checked_div(self.gas_each) } else { None };
+        (fitting.unwrap_or(0) as usize).clamp(AHEAD, FRAME_TRANSACTIONS)
+    }
+
+    /// Whether a frame of new transactions gains from running beside those that are out.
+    pub(super) fn is_worth_joining(&self) -> bool {
+        match self.run.flights.len() {
+            ..=1 => true,
+            out if self.gait != Gait::Smooth => out < STAGGERED,
+            out => self.pool.lines.ready() >= threshold((AHEAD * out).min(self.most_ahead())),
         }
     }
 
@@ -97,7 +115,10 @@ impl Term {
             self.run.retry_at = Some(now + RETRY_GAP);
             return;
         };
-        let (_, most) = self.frame_sizes(head, now);
+        let (_, most) = self.frame_sizes(head);
+        if self.has_backlog() {
+            self.crowd.fell_behind(now);
+        }
         let mut offer = Stage::Offer.time(|| self.pool.offer_up_to(most, gas));
         let offered = take(&mut offer.transactions);
         if let Some(engine) = executor.fork().filter(|_| head.workers > 0 && self.run.redo.is_none()) {
@@ -140,8 +161,19 @@ impl Term {
     ) {
         self.run.flights.note(done);
         while let Some((Flight { began, offer, held, encoded, .. }, done)) = self.run.flights.land() {
-            let Done { frame, left_out, wanted, returned, reserving, needs_slot, roughness, .. } = done;
-            self.note_roughness(roughness);
+            let Done {
+                frame,
+                left_out,
+                wanted,
+                returned,
+                reserving,
+                needs_slot,
+                roughness,
+                needs_helpers,
+                ..
+            } = done;
+            self.gait.note_roughness(roughness);
+            self.crowd.landed(began, now);
             let frame = frame.map(|Made { written, entry }| {
                 head.view.adopt(written);
                 (entry, Packing::Begun(encoded))
@@ -154,6 +186,12 @@ impl Term {
                     "it was void"
                 );
                 (self.reserving, self.run.is_slot_needed) = (reserving, needs_slot);
+                let has_throttled = left_out.iter().any(|(_, why)| matches!(why, LeftOut::Throttled { .. }));
+                self.gait.note_footing(Footing {
+                    needs_helpers,
+                    has_throttled,
+                    is_busy: self.crowd.is_busy(),
+                });
                 let offer = offer.expect("its transactions are the pool's");
                 self.settle((head, executor), offer, Fate { began, frame, left_out, wanted }, now, effects);
                 self.reconsider(head, held);
@@ -187,6 +225,7 @@ impl Term {
         if let Some((entry, packing)) = frame {
             let asked = settled.included.iter().map(|pending| u64::from(pending.gas_limit)).sum();
             head.pace.spend(asked, entry.usage.gas);
+            self.gas_each = entry.usage.gas / settled.included.len().max(1) as u64;
             self.pool.note_gas(&settled.included, &entry.summary.ran);
             self.issue((entry, packing), settled.included, began, effects);
         }

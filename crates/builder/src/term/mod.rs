@@ -4,8 +4,10 @@
 //! starts a new run of frames from the fork.
 
 mod build;
+mod crowd;
 mod execute;
 mod flights;
+mod gait;
 mod patience;
 mod pressure;
 mod redo;
@@ -25,10 +27,12 @@ use crate::{
     turns::Turns,
 };
 use alloy_primitives::{B256, TxHash};
+use crowd::Crowd;
 use flights::Flights;
 use flotilla_engine::LeftOut;
 use flotilla_machine::exit;
 use flotilla_protocol::{ChainIds, Epoch, Overload, Refusal, Rules, SlotEnv};
+use gait::Gait;
 use pressure::Gauge;
 use redo::Redoing;
 use std::time::{Duration, Instant};
@@ -54,8 +58,10 @@ pub struct Term {
     trusted: Option<u64>,
     /// The long call for which the engine last had keys reserved.
     reserving: Option<TxHash>,
-    /// Whether frames gain from running ahead.
-    is_smooth: bool,
+    gait: Gait,
+    crowd: Crowd,
+    /// The mean in the last frame of new transactions.
+    gas_each: u64,
     /// False while the log's disks are nearly full.
     pub log_has_room: bool,
     /// When the log was last found to have no leader.
@@ -148,7 +154,9 @@ impl Term {
             run: Run::start(epoch, head, trusted, now, effects),
             trusted,
             reserving: None,
-            is_smooth: false,
+            gait: Gait::Single(0),
+            crowd: Crowd::new(now),
+            gas_each: 0,
             log_has_room: true,
             leaderless_at: None,
         }

@@ -253,7 +253,7 @@ impl Term {
             }
             return;
         }
-        self.note_roughness(executor.roughness());
+        self.gait.note_roughness(executor.roughness());
         let frame = self.apply(head, batch, load);
         self.issue_redone(frame, places, now, effects);
     }

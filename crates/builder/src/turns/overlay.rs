@@ -5,10 +5,13 @@ use flotilla_protocol::{Chain, Key, StateReader, Value};
 use flotilla_view::{ChainKey, Writer};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use std::{hash::BuildHasher, sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, Ordering},
-}};
+use std::{
+    hash::BuildHasher,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 /// What one frame has committed.
 pub struct Layer {

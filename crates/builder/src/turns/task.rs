@@ -69,6 +69,7 @@ pub struct Done {
     pub reserving: Option<TxHash>,
     pub needs_slot: bool,
     pub roughness: f64,
+    pub needs_helpers: bool,
 }
 
 pub struct Made {
@@ -150,9 +151,18 @@ impl Task {
         let (frame, draft) = entered
             .map(|(written, (draft, usage))| (Made { written, entry: Entry { usage, summary } }, draft))
             .unzip();
-        let (reserving, needs_slot, roughness) =
-            (engine.reserving(), engine.needs_slot(), engine.roughness());
-        report(Done { turn, spent, frame, left_out, wanted, returned, reserving, needs_slot, roughness });
+        report(Done {
+            turn,
+            spent,
+            frame,
+            left_out,
+            wanted,
+            returned,
+            reserving: engine.reserving(),
+            needs_slot: engine.needs_slot(),
+            roughness: engine.roughness(),
+            needs_helpers: engine.needs_helpers(),
+        });
         if let Some(draft) = draft {
             draft.encode(faults, |encoded| _ = encoder.send(encoded));
         }

@@ -185,7 +185,8 @@ impl<'c> Cells<'c> {
     pub fn net_writes(&self) -> impl Iterator<Item = (Mark, Key, Value)> {
         let written = Vec::from_iter((0..self.table.len()).filter(|cell| self.table.is_written(*cell)));
         self.prefetch(&written);
-        let cells = written.into_iter().chain(self.codes.keys().copied()).filter(|cell| self.is_net_write(*cell));
+        let cells =
+            written.into_iter().chain(self.codes.keys().copied()).filter(|cell| self.is_net_write(*cell));
         cells.map(|cell| {
             (self.table.mark(cell), self.first(cell).key(), self.now(cell).expect("it is written"))
         })

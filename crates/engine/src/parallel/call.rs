@@ -94,7 +94,8 @@ impl<'a> Chunk<'a> {
         let (_, Findings { drafts, found, .. }) = self.findings.get().expect("it is guessed");
         assert_eq!(drafts.marks.len(), found.len(), "each mark has its key");
         // Nearly all of this is waiting for memory that other cores wrote, so each step loads its lines together.
-        let mut suspects = Vec::with_capacity(drafts.marks.iter().filter(|mark| may_be_stale(**mark)).count());
+        let mut suspects =
+            Vec::with_capacity(drafts.marks.iter().filter(|mark| may_be_stale(**mark)).count());
         suspects.extend(drafts.marks.iter().zip(found).filter(|(mark, _)| may_be_stale(**mark)));
         suspects.iter().for_each(|(_, saw)| prefetch(*saw));
         let unknown = suspects.iter().filter(|(mark, _)| cells.find(**mark).is_none());

@@ -242,8 +242,9 @@ fn end_commit(
         drafted: stats.redone - memory.stats.redone,
         gas: roll.gas_used,
         rerun_gas: notes.rerun_gas,
-        is_held_up: aside.is_busy()
-            || roll.left_out.iter().any(|(_, why)| matches!(why, LeftOut::Throttled { .. })),
+        postponed: notes.postponed.included.len() as u64,
+        is_aside: aside.is_busy(),
+        has_throttled: roll.left_out.iter().any(|(_, why)| matches!(why, LeftOut::Throttled { .. })),
     };
     memory.roughness.note(going);
     memory.stats = *stats;

@@ -162,6 +162,10 @@ impl Memory {
         self.constants.as_ref().is_some_and(|known| known.has_constants_of(env))
     }
 
+    pub fn needs_helpers(&self) -> bool {
+        self.roughness.needs_helpers || !self.contention.forecast.is_empty()
+    }
+
     pub fn library(&self) -> &Library {
         &self.library
     }
