@@ -37,6 +37,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Flat drafts, and what stale views cost them](flat-drafts.md)
 - [Scheduling by real conflicts](scheduling.md). Superseded: the schedule was [removed](turns.md).
 - [The builder alone, on quiet cores](builder-on-quiet-cores.md)
+- [The builder's limits](builder-roofline.md)
 - [Queues for market makers](queues.md)
 - [Forecasting counters](forecasts.md)
 - [Hops, fitted offers and slow bundles](hops.md)

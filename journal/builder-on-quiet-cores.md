@@ -62,7 +62,7 @@ The last three rows also write back after the turn.
 
 ## Writing back after the turn: built, and removed
 
-On rented machines at 100,000, the turn was busy for 23 s of 30, and 8 of those went on the write-back. So the baton carried a table of each frame's writes, and the view took them in a relay of its own. It is the commit "Write a frame to the view after its turn".
+On rented machines at 100,000, the turn was busy for 23 s of 30, and 8 of those went on the write-back. (It has since been [put back](builder-roofline.md).) So the baton carried a table of each frame's writes, and the view took them in a relay of its own. It is the commit "Write a frame to the view after its turn".
 
 With cores to spare it took the turn from 5.0, 4.3 and 3.6 µs to 3.4, 3.3 and 2.9, together with the warmest worker. Flat out, the only place where the turn binds, it gained nothing. We had expected 1.3 µs. Probably a write-back that waits for a core leaves several tables, in other cores' caches, for each stale key to be looked up in.
 
