@@ -77,6 +77,6 @@ In the first sitting, forcing three frames of 512 to overlap took `four-books` f
 
 ## What is left
 
-- **A redo is still a tenth to a quarter slower than 0.5.0's on one machine.** Its frames have 1,024 transactions, where those had 2,048, and the log, the standby and gateways take about 15 µs more. Doubling them would also double what a new send waits for, and was not tried.
+- **A redo is still 2 to 30% slower than 0.5.0's on one machine.** Its frames have 1,024 transactions, where those had 2,048, and the log, the standby and gateways take about 15 µs more. Doubling them would also double what a new send waits for, and was not tried.
 - A successor's redo runs at a fifth to a half of the usual rate while its suspects are on trial.
 - None of this has run on separate machines, where larger frames may lengthen the wait near the builder's limit.
