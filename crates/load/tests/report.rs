@@ -92,6 +92,22 @@ fn waits_run_from_the_schedule_and_a_send_with_no_receipt_is_infinitely_slow() {
     assert!(report.chart().contains('▒'));
 }
 
+#[test]
+fn priority_calls_are_counted_apart_and_so_are_those_that_expired() {
+    let report = report(&[], |id, at| {
+        let outcome = match id {
+            1_000..1_004 => Outcome::Refused("expired: it was not executed in time".into()),
+            1_004 | 1_005 => Outcome::Refused("overloaded: retry".into()),
+            _ => receipt(1, true),
+        };
+        vec![Item::Terms { id, key: 1, is_priority: id % 2 == 0 }, answer(id, at + 5 * MS, outcome)]
+    });
+    let counts = report.windows.iter().map(|it| it.priority.map(|it| [it.sent, it.refused, it.expired]));
+    assert_eq!(Vec::from_iter(counts), [Some([500, 0, 0]), Some([500, 3, 2])]);
+    let lines = "1000 calls, 3 refused; worst p99 of the served 5.0 ms\n            from 10 s: 2 expired, 1 otherwise";
+    assert!(report.to_string().contains(lines), "{report}");
+}
+
 /// Each row is a signer, a nonce, a class, and how soon and with what the send is answered. They go 10 ms apart.
 fn report_of(rows: &[(u8, u64, Class, Micros, Outcome)], heavy: &[SendId]) -> Report {
     let mut items = Vec::new();

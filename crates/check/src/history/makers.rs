@@ -3,7 +3,7 @@
 use super::{Case, index::Attempt};
 use crate::findings::{Coverage, Rigour, report};
 use alloy_primitives::map::{HashMap, HashSet};
-use flotilla_load::history::{Micros, NEVER, Overload};
+use flotilla_load::history::{EXPIRED, Micros, NEVER, Overload};
 use flotilla_protocol::KeyStart;
 use rayon::prelude::*;
 
@@ -67,7 +67,7 @@ fn check_priority(Case { history, tally, conditions, .. }: Case<'_>) {
         if wait.withheld || conditions.is_disturbed(&span) || conditions.is_paused(&span) {
             return Coverage::of(Rigour::Unjudged, 1);
         }
-        let is_shed = |cause: &&String| Overload::parse(cause).is_some() || cause.starts_with("expired");
+        let is_shed = |cause: &&String| Overload::parse(cause).is_some() || cause.starts_with(EXPIRED);
         if let Some(cause) = history.refused_terms.get(&place).filter(is_shed) {
             let hash = history.sends[*send as usize].hash;
             report!(tally, PriorityShed, "{hash}, sent at {} ms: {cause}", wait.sent / 1000);

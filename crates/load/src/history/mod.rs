@@ -230,6 +230,9 @@ pub struct Resend {
     pub outcome: Outcome,
 }
 
+/// How the cause of a refusal starts if the send's expiry has passed.
+pub const EXPIRED: &str = "expired";
+
 /// How a cause ends if the gateway turned this send away, but could not tell whether an earlier one had executed.
 pub const UNSCREENED: &str = "with earlier sends left in doubt";
 

@@ -18,6 +18,9 @@ pub struct Fate {
     pub class: Class,
     pub plan: Plan,
     pub is_heavy: bool,
+    pub is_priority: bool,
+    /// Whether it was refused for its expiry.
+    pub has_expired: bool,
     pub scheduled: Micros,
     pub wait: Wait,
     /// When the first receipt arrived.
@@ -134,6 +137,8 @@ impl Fates {
                     class: sent.class,
                     plan: sent.plan,
                     is_heavy: false,
+                    is_priority: false,
+                    has_expired: false,
                     gateway: 0,
                     slot: 0,
                     scheduled: sent.scheduled,
@@ -161,8 +166,10 @@ impl Fates {
             Item::Heavy(id) => {
                 places.get(id).into_iter().for_each(|place| fates.sends[place].is_heavy = true)
             }
-            Item::Terms { id, key, .. } => {
-                places.get(id).into_iter().for_each(|place| fates.sends[place].wait.key = key)
+            Item::Terms { id, key, is_priority } => {
+                if let Some(fate) = places.get(id).map(|place| &mut fates.sends[place]) {
+                    (fate.wait.key, fate.is_priority) = (key, is_priority);
+                }
             }
             Item::Redone { began, at } => fates.redos.push((began, at)),
             Item::Reader(_) => fates.readers.add(&item),
@@ -198,7 +205,7 @@ impl Fates {
                 (fate.success, fate.gas_used) = (receipt.success, receipt.gas_used as u32);
             }
             Outcome::Refused(cause) => {
-                fate.refusal = at;
+                (fate.refusal, fate.has_expired) = (at, cause.starts_with(history::EXPIRED));
                 if let Some(Overload { reason, .. }) = Overload::parse(&cause) {
                     *self.refusal_reasons.entry(reason.unwrap_or_else(|| "unnamed".into())).or_default() += 1;
                 }

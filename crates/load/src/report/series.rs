@@ -3,7 +3,7 @@
 use super::{
     CLASSES, Percentiles, SECOND, WINDOW, count,
     fates::{Fate, Fates, since},
-    millis, of_class,
+    millis,
 };
 use crate::{
     history::{Class, GatewayId, Micros, NEVER},
@@ -46,6 +46,8 @@ pub struct Window {
     pub effort: Effort,
     /// Those that sent anything.
     pub classes: BTreeMap<Class, ClassWindow>,
+    /// The priority calls among them, if there were any.
+    pub priority: Option<ClassWindow>,
 }
 
 /// One class in one window, with the served and the refused timed apart. Storms and overload are judged by it.
@@ -54,6 +56,8 @@ pub struct ClassWindow {
     pub sent: u64,
     pub served: u64,
     pub refused: u64,
+    /// The part of those that had expired.
+    pub expired: u64,
     /// Of all of them, so it is infinite if over 1% got no receipt.
     pub p99_ms: f64,
     pub served_p99_ms: f64,
@@ -61,17 +65,19 @@ pub struct ClassWindow {
 }
 
 impl ClassWindow {
-    fn new(window: &[Fate], class: Class) -> Self {
-        let sends = || of_class(window, class);
+    /// `None` if no send `belongs`.
+    fn new(window: &[Fate], belongs: impl Fn(&Fate) -> bool + Sync) -> Option<Self> {
+        let sends = || window.par_iter().filter(|fate| belongs(fate));
         let served = || sends().filter(|fate| fate.receipt != NEVER);
-        Self {
-            sent: sends().count() as u64,
+        Some(Self {
+            sent: Some(sends().count() as u64).filter(|sent| *sent > 0)?,
             served: served().count() as u64,
             refused: count(sends(), Fate::is_refused),
+            expired: count(sends(), |fate| fate.has_expired),
             p99_ms: Percentiles::of_waits(sends()).p99,
             served_p99_ms: Percentiles::of_waits(served()).p99,
             refusal_p99_ms: Percentiles::of_refusals(sends()).p99,
-        }
+        })
     }
 }
 
@@ -116,7 +122,8 @@ pub fn windows(fates: &Fates, costs: &Costs) -> Vec<Window> {
         let sends = fates.between(start, start + WINDOW);
         let (waits, seconds) =
             (Percentiles::of_waits(sends), WINDOW.min(fates.duration - start) as f64 / 1e6);
-        let by_class = CLASSES.map(|class| (class, ClassWindow::new(sends, class)));
+        let of_class = |class| Some((class, ClassWindow::new(sends, |fate| fate.class == class)?));
+        let classes = BTreeMap::from_iter(CLASSES.into_iter().filter_map(of_class));
         let memory = costs.memory.get((start / WINDOW) as usize).into_iter().flatten();
         Window {
             start_s: start / SECOND,
@@ -125,13 +132,14 @@ pub fn windows(fates: &Fates, costs: &Costs) -> Vec<Window> {
             refused: count(sends, Fate::is_refused),
             p50_ms: waits.p50,
             p99_ms: waits.p99,
-            worst_class_p99_ms: by_class.iter().map(|(_, figures)| figures.p99_ms).fold(0.0, f64::max),
+            worst_class_p99_ms: classes.values().map(|figures| figures.p99_ms).fold(0.0, f64::max),
             final_p99_ms: Percentiles::of_finality(sends).p99,
             send_lag_p99_ms: Percentiles::of_send_lag(sends).p99,
             verifier_lag_slots: fates.verifier_lag.get(&start).copied().unwrap_or(0),
             memory_mib: memory.map(|(role, bytes)| (role.clone(), bytes >> 20)).collect(),
             effort: costs.effort.get((start / WINDOW) as usize).cloned().unwrap_or_default(),
-            classes: by_class.into_iter().filter(|(_, figures)| figures.sent > 0).collect(),
+            classes,
+            priority: ClassWindow::new(sends, |fate| fate.is_priority),
         }
     };
     starts(fates.duration, WINDOW).map(window).collect()

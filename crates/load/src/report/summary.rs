@@ -39,6 +39,7 @@ impl Display for Report {
         self.write_windows(f)?;
         self.write_faults(f)?;
         self.write_overload(f)?;
+        self.write_priority(f)?;
         self.write_costs(f)?;
         for (class, report) in self.classes.iter().filter(|(_, report)| report.sent > 0) {
             let (class, p99) = (format!("{class:?}").to_lowercase(), Millis(report.p99_ms));
@@ -176,6 +177,24 @@ impl Report {
             }
         }
         Ok(())
+    }
+
+    /// All priority calls, and then each window in which any was refused.
+    fn write_priority(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let windows = || self.windows.iter().filter_map(|it| Some((it.start_s, it.priority?)));
+        let Some(worst) = windows().map(|(_, calls)| calls.served_p99_ms).reduce(f64::max) else {
+            return Ok(());
+        };
+        let [sent, refused] = windows().fold([0; 2], |sum, (_, it)| [sum[0] + it.sent, sum[1] + it.refused]);
+        writeln!(
+            f,
+            "priority    {sent} calls, {refused} refused; worst p99 of the served {}",
+            Millis(worst)
+        )?;
+        windows().filter(|(_, calls)| calls.refused > 0).try_for_each(|(start, calls)| {
+            let (expired, others) = (calls.expired, calls.refused - calls.expired);
+            writeln!(f, "            from {start} s: {expired} expired, {others} otherwise refused")
+        })
     }
 
     fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
