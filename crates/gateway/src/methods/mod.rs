@@ -339,7 +339,7 @@ impl Api {
     /// Gives subscriptions their logs.
     pub async fn run(&self) -> Infallible {
         let start = |fanout: &Arc<fanout::Fanout>| {
-            self.workers.readers.spawn(fanout.clone().run(self.mirror.clone()))
+            self.workers.runtimes.readers.spawn(fanout.clone().run(self.mirror.clone()))
         };
         match select_all(self.fanouts.iter().map(start)).await.0 {
             Err(stopped) => std::panic::resume_unwind(stopped.into_panic()),

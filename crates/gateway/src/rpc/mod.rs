@@ -148,12 +148,12 @@ async fn over_http(
     };
     connection.begin_request();
     let _request = connection.charge(body.capacity());
-    let readers = is_batch_of_many_reads(&body).then(|| api.workers.readers.clone());
+    let runtimes = is_batch_of_many_reads(&body).then(|| api.workers.runtimes.clone());
     let client = Client::new(api, connection, Origin::Client(links, tcp.clone(), payer), chain, None);
     let response = respond(client, tcp, body, accepts_encodings);
-    match readers {
-        Some(readers) => {
-            readers.spawn(response).await.or(Err(StatusCode::INTERNAL_SERVER_ERROR)).into_response()
+    match runtimes {
+        Some(runtimes) => {
+            runtimes.readers.spawn(response).await.or(Err(StatusCode::INTERNAL_SERVER_ERROR)).into_response()
         }
         None => response.await,
     }

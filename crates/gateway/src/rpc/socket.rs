@@ -20,6 +20,7 @@ use crate::{
     clients::{Connection, Push},
     limits,
     methods::{Answered, Api, Client, Origin, Polling, SendBatches, Subscriptions},
+    workers::Seat,
 };
 use axum::{
     body::Body,
@@ -34,7 +35,10 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use hyper_util::rt::TokioIo;
 use std::{
     future::poll_fn,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     task::{Context, Poll},
     time::{Duration, Instant},
 };
@@ -48,6 +52,8 @@ pub(super) const BURST: usize = 256;
 pub(super) const TURN: Duration = Duration::from_millis(2);
 /// One that is being refused for load lets requests gather this long. A write costs more than several refusals.
 const REST: Duration = Duration::from_millis(3);
+/// And it keeps its [`Seat::Crowd`] for this long after its last such refusal.
+const IN_CROWD: Duration = Duration::from_secs(1);
 
 pub fn accept(
     request: Request,
@@ -84,12 +90,19 @@ pub async fn serve(
     let wire = Wire::open(stream, &connection, compresses);
     let wire = if matches!(origin, Origin::Gateway) { wire.telling_lengths() } else { wire };
     let (pushes, queue) = mpsc::channel(QUEUED_NOTIFICATIONS);
-    let readers = api.workers.readers.clone();
+    let runtimes = api.workers.runtimes.clone();
     let client =
         Arc::new(Client::new(api, connection.clone(), origin, chain, Some(Subscriptions::new(pushes))));
-    let (watched, intake) = (client.clone(), Intake::new(readers.intake.clone()));
-    let conversation = async move { connection.until_evicted(converse(wire, &client, queue, intake)).await };
-    readers.host(Box::pin(conversation), move || watched.has_sent()).await;
+    let (intake, is_refused) = (Intake::new(runtimes.intake.clone()), Arc::new(AtomicBool::new(false)));
+    let watched = (client.clone(), is_refused.clone());
+    let seat = move || match (watched.0.has_sent(), watched.1.load(Relaxed)) {
+        (false, _) => Seat::Readers,
+        (true, false) => Seat::Node,
+        (true, true) => Seat::Crowd,
+    };
+    let conversation =
+        async move { connection.until_evicted(converse(wire, &client, queue, intake, &is_refused)).await };
+    runtimes.host(Box::pin(conversation), seat).await;
 }
 
 /// What has calls to finish.
@@ -100,11 +113,18 @@ enum Source {
     Pausable,
 }
 
-async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Push>, mut intake: Intake) {
+async fn converse(
+    mut wire: Wire,
+    client: &Client,
+    mut pushes: mpsc::Receiver<Push>,
+    mut intake: Intake,
+    is_refused: &AtomicBool,
+) {
     let (mut pausable, mut reads) = (FuturesUnordered::new(), FuturesUnordered::new());
     let mut sends = SendBatches::new(client);
     // The size of the messages in those, each counted as at least a call's usual share of the limit.
     let (mut load, mut charge) = (0, client.connection.charge(0));
+    let mut refused_at = None;
     // Pending only if no part had anything to do, and then each has arranged to be woken.
     let mut round = |cx: &mut Context, intake: &mut Intake| -> Poll<Result<bool, Ended>> {
         let (mut read, mut finished, mut has_refused) = (0, 0, false);
@@ -171,6 +191,9 @@ async fn converse(mut wire: Wire, client: &Client, mut pushes: mpsc::Receiver<Pu
         }
         wire.expects_replies = load > 0;
         let written = wire.write(cx)?;
+        refused_at =
+            if has_refused { Some(read_at) } else { refused_at.filter(|at| read_at < *at + IN_CROWD) };
+        is_refused.store(refused_at.is_some(), Relaxed);
         let may_rest = has_refused && !is_cut_short && read < allowance && finished < 2 * BURST;
         if read + finished + written > 0 { Poll::Ready(Ok(may_rest)) } else { Poll::Pending }
     };

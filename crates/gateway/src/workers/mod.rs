@@ -1,7 +1,9 @@
 //! The threads on which reads do their heavy work. There are few, so reads cannot starve sends.
 
 mod fair;
-mod readers;
+mod runtimes;
+
+pub use runtimes::Seat;
 
 use crate::{clients::Connection, error::RpcError, methods::Reply};
 use fair::FairJobs;
@@ -32,7 +34,7 @@ pub fn apart<T: Send + 'static>(
 pub struct Workers {
     jobs: Arc<Mutex<FairJobs<Job>>>,
     wake: flume::Sender<()>,
-    pub readers: Arc<readers::Readers>,
+    pub runtimes: Arc<runtimes::Runtimes>,
 }
 
 impl Workers {
@@ -52,7 +54,7 @@ impl Workers {
                 }
             })?;
         }
-        Ok(Self { jobs, wake, readers: readers::Readers::start(threads)?.into() })
+        Ok(Self { jobs, wake, runtimes: runtimes::Runtimes::start(threads)?.into() })
     }
 
     /// Makes a reply, which is counted from then on.
