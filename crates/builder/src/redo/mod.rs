@@ -51,6 +51,12 @@ pub struct RedoStart {
 }
 
 impl RedoStart {
+    /// The place after the last competing transaction. A restore or a further reorg can put some after abandoned frames.
+    fn competing_until(&self) -> u64 {
+        let competing = self.redo.placed().filter(|(_, source)| matches!(source, RedoSource::Competing(_)));
+        competing.last().map_or(0, |(places, _)| places.end)
+    }
+
     /// The sources that are left, each with its first place.
     pub fn sources(&self) -> impl Iterator<Item = (u64, RedoSource)> {
         self.redo.remaining(self.cursor)

@@ -10,7 +10,7 @@ use super::{
 use crate::{budget::Reserve, pending::Pending};
 use alloy_primitives::Address;
 use flotilla_protocol::{
-    Chain, ChainIds, FrameHash, MAX_CODE_BYTES, RedoSource, Slot, StateReader, Transaction,
+    Chain, ChainIds, FrameHash, KeyStart, MAX_CODE_BYTES, RedoSource, Slot, StateReader, Transaction,
 };
 use flotilla_view::ChainKey;
 use foldhash::{HashMap, HashSet};
@@ -32,6 +32,7 @@ pub struct OwedKeys {
     pub inherited_weight: (Slot, u64),
     /// Who is owed fees, and until when.
     fees: Option<(FeeRecipient, u64)>,
+    competing_until: u64,
 }
 
 /// [`OwedKeys`], while many threads add to it in any order.
@@ -40,6 +41,7 @@ pub struct Gathering {
     frames: Mutex<Vec<(u64, Usage)>>,
     slots: Slots,
     fees: Option<(FeeRecipient, u64)>,
+    competing_until: u64,
 }
 
 #[derive(Default)]
@@ -83,7 +85,7 @@ fn stripe_of(signer: Address) -> usize {
 
 impl Gathering {
     /// Nothing passes until it is complete, and growing would rehash it many times.
-    pub fn new(&RedoStart { ref redo, fee_recipient, .. }: &RedoStart) -> Self {
+    pub fn new(start @ &RedoStart { ref redo, fee_recipient, .. }: &RedoStart) -> Self {
         let transactions = redo.transactions() as usize / STRIPES;
         let stripe = |_| {
             let mut stripe = Stripe::default();
@@ -96,6 +98,7 @@ impl Gathering {
             frames: Mutex::default(),
             slots: Slots::of(redo),
             fees: fee_recipient.map(|it| (it, redo.transactions())),
+            competing_until: start.competing_until(),
         }
     }
 
@@ -163,6 +166,7 @@ impl Gathering {
             inherited: Usage::default(),
             inherited_weight: (0, 0),
             fees: self.fees,
+            competing_until: self.competing_until,
         }
     }
 }
@@ -220,10 +224,18 @@ impl OwedKeys {
     }
 
     /// Whether the redo may have this very transaction, at `cursor` or later.
-    pub fn may_include(&self, pending: &Pending, cursor: u64) -> bool {
-        let (home, signer) = pending.sender().account();
-        self.sends_of(signer)
-            .any(|it| it.home == home && pending.nonce <= it.highest_nonce && cursor < it.until)
+    pub fn may_include(&self, pending: &Pending, start: KeyStart, cursor: u64) -> bool {
+        let sender = pending.sender();
+        // Frames do not list nonce keys, but each use of one writes its word. Before rules 6 none did.
+        let is_key_unused = || {
+            sender.is_keyed()
+                && start == KeyStart::Zero
+                && cursor >= self.competing_until
+                && cursor >= self.until(&(sender.home, sender.nonce_leaf())).written
+        };
+        self.sends_of(sender.signer)
+            .any(|it| it.home == sender.home && pending.nonce <= it.highest_nonce && cursor < it.until)
+            && !is_key_unused()
     }
 
     pub fn inherit(&mut self, frames: &[Arc<Survey>]) {

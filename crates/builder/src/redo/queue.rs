@@ -18,7 +18,7 @@ use alloy_primitives::TxHash;
 use flotilla_engine::{Clock, LeftOut, Load, LongRuns, Outcome, Pulse};
 use flotilla_machine::{Env, Overlay};
 use flotilla_probe::threshold;
-use flotilla_protocol::{Batch, FRAME_DROPPED, Included, RedoSource, Refusal, SlotEnv, Transaction, weight};
+use flotilla_protocol::{Batch, FRAME_DROPPED, Included, Refusal, SlotEnv, Transaction, weight};
 use flotilla_view::{ChainKey, View};
 use std::{
     collections::VecDeque,
@@ -47,7 +47,6 @@ const REVIEW_TIME: Duration = Duration::from_millis(25);
 
 pub struct RedoQueue {
     total: u64,
-    /// The place after the last competing transaction. A restore or a further reorg can put some after abandoned frames.
     competing_until: u64,
     /// How many places are yet to be loaded, and the place after the last that is.
     unloaded: u64,
@@ -100,10 +99,9 @@ pub struct Progress {
 
 impl RedoQueue {
     pub fn new(start: &RedoStart, budget: Duration, now: Instant) -> Self {
-        let competing = start.redo.placed().filter(|(_, source)| matches!(source, RedoSource::Competing(_)));
         Self {
             total: start.redo.transactions(),
-            competing_until: competing.last().map_or(0, |(places, _)| places.end),
+            competing_until: start.competing_until(),
             unloaded: start.sources().map(|(_, source)| source.transactions()).sum(),
             loaded_to: start.cursor,
             issued_to: start.cursor,

@@ -180,6 +180,25 @@ fn it_goes_on_from_a_redo_that_an_old_release_did_out_of_order() {
 }
 
 #[test]
+fn a_refusal_waits_for_no_revoked_transaction_of_another_nonce_key() {
+    let keyed = |key, nonce| crate::testing::keyed(USERS[0], key, nonce, Instant::now()).transaction;
+    let (owed, competing, other) = (keyed(1, 5), keyed(2, 0), keyed(3, 0));
+    let mut batch = batch_of(&[(owed.clone(), 21_000)]);
+    let leaf = (owed.sender().nonce_leaf(), Value::Word(U256::from(6)));
+    batch.changes.get_mut(&owed.home).unwrap().writes.push(leaf);
+    let frames = [encode(batch)];
+    // No frame lists a competing transaction's keys.
+    for (first, released) in [(vec![], vec![competing.hash, other.hash]), (vec![competing.clone()], vec![])] {
+        let mut bench = Bench::new();
+        bench.take_over();
+        bench.abandon_for(&first, &frames);
+        bench.handle(Input::Run(RunNews::LogHasRoom(false)));
+        bench.submit([&owed, &competing, &other]);
+        assert_eq!(bench.refused, released);
+    }
+}
+
+#[test]
 fn a_refusal_for_load_waits_for_a_redo_only_if_it_may_be_of_a_revoked_transaction() {
     let [payer, bystander, payee] = USERS;
     let owed = sign(payer, 0, address(payee), PLENTY);

@@ -184,7 +184,9 @@ impl Term {
         if head.redo.is_some() && owed.is_none() {
             return Vec::new();
         }
-        let may_be_owed = |it: &Pending| owed.is_some_and(|owed| owed.may_include(it, head.redo_cursor));
+        let may_be_owed = |it: &Pending| {
+            owed.is_some_and(|owed| owed.may_include(it, head.params.key_start(), head.redo_cursor))
+        };
         let is_stalled = self.run.redo.as_ref().is_some_and(|redo| redo.is_stalled(now));
         let can_wait = |it: &Pending| !is_stalled && now < it.since + self.gauge.tuning.longest_wait;
         self.outbox.review_held(now);
