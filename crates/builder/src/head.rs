@@ -49,8 +49,6 @@ pub struct Head {
     pub redo_cursor: u64,
     /// How many transactions at the redo's end no builder can have executed yet. A further reorg keeps that end.
     pub redo_untouched: u64,
-    /// When it last saw a reorg.
-    pub reorged_at: Option<Instant>,
     /// See [`TIME_BUDGET`].
     pub redo_budget: Duration,
 }
@@ -78,7 +76,6 @@ impl Head {
             redo: None,
             redo_cursor: 0,
             redo_untouched: 0,
-            reorged_at: None,
             redo_budget: TIME_BUDGET,
         }
     }
@@ -110,7 +107,6 @@ impl Head {
                 self.branch(open, None, now)
             }
             Event::Reorg(reorg) => {
-                self.reorged_at = Some(now);
                 self.verified = self.verified.min(reorg.fork.slot());
                 self.branch(&reorg.open, Some(&reorg.redo), now)
             }
