@@ -49,6 +49,8 @@ pub struct Head {
     pub redo_cursor: u64,
     /// How many transactions at the redo's end no builder can have executed yet. A further reorg keeps that end.
     pub redo_untouched: u64,
+    /// When it last saw a reorg, or caught up with one that is being redone.
+    pub reorged_at: Option<Instant>,
     /// See [`TIME_BUDGET`].
     pub redo_budget: Duration,
 }
@@ -76,6 +78,7 @@ impl Head {
             redo: None,
             redo_cursor: 0,
             redo_untouched: 0,
+            reorged_at: None,
             redo_budget: TIME_BUDGET,
         }
     }
@@ -107,10 +110,12 @@ impl Head {
                 self.branch(open, None, now)
             }
             Event::Reorg(reorg) => {
+                self.reorged_at = Some(now);
                 self.verified = self.verified.min(reorg.fork.slot());
                 self.branch(&reorg.open, Some(&reorg.redo), now)
             }
             Event::CaughtUp { redo, redo_cursor, .. } => {
+                self.reorged_at = redo.is_some().then_some(now);
                 (self.redo, self.redo_cursor) = (redo.clone(), *redo_cursor)
             }
             Event::Configured(settings) => return self.settings = Some(*settings),

@@ -323,7 +323,7 @@ impl Term {
                 .for_each(|(it, why)| self.outbox.refuse(it, why));
         }
         effects.push(Effect::Free(Box::new(self.pool.end_redo())));
-        (self.log_has_room, self.gauge.forecast) = (true, None);
+        self.log_has_room = true;
         self.outbox.abandon().into_iter().for_each(|pending| self.admit(pending));
         let refused = self.outbox.withdraw_refusals().into_iter();
         let refused = refused.map(|(pending, refusal)| (pending.is_set_aside.then_some(refusal), pending));

@@ -15,8 +15,8 @@ const FAULT: Duration = Duration::from_secs(6);
 const HELD_BACKLOG: Duration = Duration::from_secs(4);
 /// A forecast must leave this much of the longest wait to spare.
 const MARGIN: Duration = Duration::from_secs(1);
-/// Promise 10 needs new sends served promptly for this long after a takeover.
-const TAKEOVER: Duration = Duration::from_secs(2);
+/// The oldest sends need the redo to end in time. The newest came later, so the backlog may take this much longer.
+const LATE_BACKLOG: Duration = Duration::from_secs(2);
 /// A redo that has work to do gets this long between two frames of new transactions, which take a third of that.
 const TURN: Duration = Duration::from_millis(30);
 /// The same while sends queue. Many that try to pass must then run again after the redo.
@@ -38,23 +38,22 @@ impl Term {
             self.spare(now.checked_sub(tuning.calm.deadline), now);
         }
         let current = &mut self.gauge.forecast;
-        current.take_if(|_| is_drained);
-        if left.is_some() {
-            current.get_or_insert_with(|| (now, Forecast::default()));
+        current.take_if(|(at, _)| is_drained || Some(*at) != head.reorged_at);
+        if let Some(at) = head.reorged_at.filter(|_| left.is_some()) {
+            current.get_or_insert_with(|| (at, Forecast::default()));
         }
         let (mut fits, mut is_served) = (Some(false), false);
-        if let Some((began, forecast)) = current {
+        if let Some((reorged_at, forecast)) = current {
             forecast.observe(left.unwrap_or(0), now);
-            let (elapsed, most) = (now.saturating_duration_since(*began), tuning.longest_wait - MARGIN);
-            // Those who now meet their deadline need the redo to end in the rest of their own time, and the newest the backlog.
-            let ends_in = |time| {
-                let left = most.saturating_sub(elapsed.min(tuning.recovering.deadline));
-                Some(forecast.fits(0, left)? && forecast.fits(self.pool.len(), time)?)
-            };
-            if elapsed < most {
-                // The backlog stops growing while it can still be served.
-                (fits, is_served) = (ends_in(most - MARGIN), ends_in(most) == Some(true));
-            }
+            let elapsed = now.saturating_duration_since(*reorged_at);
+            let time = tuning.longest_wait.checked_sub(MARGIN + elapsed);
+            let with_backlog = |time: Duration| (time + LATE_BACKLOG).min(tuning.longest_wait - MARGIN);
+            fits = time.map_or(fits, |time| {
+                Some(forecast.fits(0, time)? && forecast.fits(self.pool.len(), with_backlog(time))?)
+            });
+            // A backlog that may grow no further can still be served within each send's own time.
+            is_served = time.is_some_and(|time| forecast.fits(0, time) == Some(true))
+                && forecast.fits(self.pool.len(), tuning.longest_wait - MARGIN) == Some(true);
             if elapsed < FAULT {
                 self.gauge.disturb(now);
             }
@@ -95,8 +94,9 @@ impl Term {
 
     /// How long the redo goes before new transactions. Its turns stay long even once it is too late for those who wait.
     pub(super) fn redo_turn(&self, now: Instant) -> Duration {
-        let Gauge { took_over_at, is_holding, .. } = &self.gauge;
-        let is_successor = took_over_at.is_some_and(|at| now < at + TAKEOVER);
+        let Gauge { took_over_at, is_holding, tuning, .. } = &self.gauge;
+        // Promise 10 needs new sends served promptly.
+        let is_successor = took_over_at.is_some_and(|at| now < at + tuning.recovery);
         let has_let_pass = self.run.redo.as_ref().is_some_and(Redoing::has_let_pass);
         match self.pool.lines.ready() {
             LONG_QUEUE.. if *is_holding && has_let_pass && !is_successor => LONGEST_TURN,

@@ -15,7 +15,7 @@ const COLD_OFFER: (usize, usize) = (8, 16);
 
 pub struct Gauge {
     pub tuning: Tuning,
-    /// From a reorg, or a takeover in its redo, until the backlog behind that has drained. It has the time of that fault.
+    /// From a reorg until the backlog behind its redo has drained, with that reorg's time.
     pub forecast: Option<(Instant, Forecast)>,
     /// When it followed another builder.
     pub took_over_at: Option<Instant>,

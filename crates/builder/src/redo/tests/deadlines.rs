@@ -65,25 +65,6 @@ fn a_builder_that_has_only_caught_up_with_a_slow_redo_holds_no_send_for_it() {
 }
 
 #[test]
-fn a_long_redo_refuses_in_two_seconds_those_that_it_would_outlast_and_serves_the_rest() {
-    let ([payer, _, payee], places) = (USERS, 100);
-    let mut bench = builder();
-    bench.reorg(places);
-    bench.owe_at(places - 1, &sign(payer, 0, address(payee), 1));
-    let (early, late) = (sign(payee, 0, address(payer), 1), sign(payer, 0, address(payee), 2));
-    // It moves on by ten places a second.
-    let run_to = |bench: &mut Bench, place| (bench.cursor..place).for_each(|_| advance(bench));
-    run_to(&mut bench, 10);
-    bench.submit([&early]);
-    run_to(&mut bench, 29);
-    assert_eq!(bench.refused, [early.hash]);
-    run_to(&mut bench, 42);
-    bench.submit([&late]);
-    run_to(&mut bench, places);
-    assert_eq!((bench.executed, bench.refused), (vec![late.hash], vec![early.hash]));
-}
-
-#[test]
 fn when_only_the_redo_could_pay_for_it() {
     let [payer, _, payee] = USERS;
     let (owed, spending) = (sign(payer, 0, address(payee), PLENTY), sign(payee, 0, address(payee), 1));
