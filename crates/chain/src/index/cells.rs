@@ -10,7 +10,7 @@ use flotilla_protocol::Slot;
 use std::ops::RangeInclusive;
 
 /// Cells are made for at most this many rows each, and made again once they have `GROWTH` times as many.
-const CELL_ROWS: u64 = 24;
+pub const CELL_ROWS: u64 = 24;
 const GROWTH: u64 = 4;
 /// 12 MiB for a whole chain. Beyond that, cells grow longer.
 const MOST_CELLS: u64 = 1024;
@@ -80,11 +80,15 @@ impl Cells {
         self.cells.iter().map(|cell| cell.digest).sum()
     }
 
-    /// `None` if these are not of the tally's slots, or it has outgrown them.
+    /// Whether these are of the tally's slots, and it has not outgrown them.
+    pub fn fit(&self, tally: Tally) -> bool {
+        (self.after, self.through) == (tally.after, tally.through)
+            && cells_for(tally.digest.count / GROWTH) <= self.cells.len()
+    }
+
+    /// `None` unless they [fit](Self::fit).
     pub fn expected(&self, tally: Tally, key: &Prefix) -> Option<Expected> {
-        if (self.after, self.through) != (tally.after, tally.through)
-            || cells_for(tally.digest.count / GROWTH) > self.cells.len()
-        {
+        if !self.fit(tally) {
             return None;
         }
         let cell = &self.cells[self.place(key)];

@@ -1,13 +1,13 @@
 //! The part of the index that is in the database, and the proof that none of it is missing.
 //!
 //! The database can lose rows in silence. So the [tallies](super::tally) are in a file of their own, which is synced
-//! before each head. A bucket is compared with its tally at its first lookup after a start, and whenever its rows are
-//! archived. That makes its [cells](super::cells), with which every other lookup checks what it reads. A bucket that
-//! differs, or whose tally is lost or behind, is [rebuilt](super::rebuild).
+//! before each head. A bucket is compared with its tally as it grows, at any lookup that comes before that, and whenever
+//! its rows are archived. That makes its [cells](super::cells), with which every other lookup checks what it reads. A bucket
+//! that differs, or whose tally is lost or behind, is [rebuilt](super::rebuild).
 
 use super::{
     Prefix,
-    cells::{Cells, Expected},
+    cells::{CELL_ROWS, Cells, Expected},
     prefixes_in,
     table::{Listing, Table},
     tally::{Digest, Tallies, Tally, buckets},
@@ -21,6 +21,9 @@ use fjall::OwnedWriteBatch;
 use flotilla_protocol::{Shard, Slot, rpc::shard::Location};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, fs::File, path::PathBuf};
+
+/// For each row that a commit adds, it may read this many to make cells.
+const ROWS_COMPARED: u64 = 2;
 
 pub struct Recent {
     pub table: Table,
@@ -69,7 +72,7 @@ impl Recent {
         let count = |tallies: &mut Tallies| {
             digests.iter().for_each(|&(bucket, slot, digest)| tallies.count(bucket, slot, digest));
         };
-        let _writing = self.writing.lock();
+        let writing = self.writing.lock();
         blocks.iter().try_for_each(|rows| self.table.insert(&mut batch, rows))?;
         if head.is_some() {
             self.save(count)?;
@@ -81,7 +84,46 @@ impl Recent {
             state.cells.entry(*bucket).and_modify(|cells| cells.count(*slot, listings));
         }
         state.head = head.unwrap_or(state.head);
+        drop((state, writing));
+        if head.is_some() {
+            self.make_cells(&digests);
+        }
         Ok(())
+    }
+
+    /// For some of the buckets that have grown by these digests and lack them. Otherwise a surge, whose refusals look in
+    /// every bucket at once, would wait until the whole table had been read.
+    fn make_cells(&self, added: &[(Shard, Slot, Digest)]) {
+        let mut rows = ROWS_COMPARED * added.iter().map(|(.., digest)| digest.count).sum::<u64>();
+        for &(bucket, ..) in added.iter().filter(|(.., digest)| digest.count > 0) {
+            let state = self.state.lock();
+            let tally = state.tallies.get(bucket);
+            let is_due = tally.digest.count > CELL_ROWS
+                && (tally.through == state.head && !tally.differs)
+                && !state.cells.get(&bucket).is_some_and(|cells| cells.fit(tally));
+            drop(state);
+            if is_due {
+                // A lookup would meet the same error, and reports it.
+                _ = self.compare(bucket, |(), _| ());
+                let Some(left) = rows.checked_sub(tally.digest.count) else { return };
+                rows = left;
+            }
+        }
+    }
+
+    /// How many rows lookups would read to make the cells that a shard lacks.
+    #[cfg(test)]
+    pub(super) fn rows_without_cells(&self, shard: Shard) -> u64 {
+        let state = self.state.lock();
+        let lacking = |bucket| {
+            let tally = state.tallies.get(bucket);
+            if state.cells.get(&bucket).is_some_and(|cells| cells.fit(tally)) {
+                0
+            } else {
+                tally.digest.count
+            }
+        };
+        buckets(shard).map(lacking).sum()
     }
 
     /// Writes the tallies as they will be after `change`.

@@ -227,6 +227,25 @@ fn no_damage_to_a_table_hides_a_row_from_a_node_that_is_running() {
 }
 
 #[test]
+fn a_surge_of_lookups_finds_its_cells_made_and_a_restart_spreads_that_work() {
+    let data = tempfile::tempdir().unwrap();
+    let dir = StoreDir::incoming(data.path()).unwrap();
+    let grow = |slots: std::ops::Range<Slot>| {
+        let history = History::open(&dir, Budget::new(1, 1)).unwrap();
+        let step = |slot: Slot| {
+            let hash = |row: u64| alloy_primitives::keccak256((slot << 32 | row).to_be_bytes());
+            store(&history, slot, &Vec::from_iter((0..4_000).map(hash)), &[]);
+            history.index.rows_without_cells(WHOLE)
+        };
+        Vec::from_iter(slots.map(step))
+    };
+    let fresh = grow(1..13);
+    assert!(fresh[11] < 4_800, "over a tenth of the rows: {fresh:?}");
+    let restarted = grow(13..25);
+    assert!(restarted[0] > 40_000 && restarted[11] < 9_600, "{restarted:?}");
+}
+
+#[test]
 fn write_buffers_follow_the_budget_that_the_store_is_opened_with() {
     for (created, opened) in [(4096, 1), (1, 4096)] {
         let data = tempfile::tempdir().unwrap();
