@@ -592,3 +592,5 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1075: the simulation called a right refusal needless](N1075-a-resend-outran-its-sender.md)
 - [N1063: a new nonce key's pending nonce was too low during a redo](N1063-new-key-during-a-redo.md)
 - [N1070: after a reorg, one sending gateway gave receipts 4 s late](N1070-late-voters-rank-with-a-dead-one.md)
+- [N1130: after a rejected record, sends were held for a redo that could not end in time](N1130-a-redo-with-no-forecast.md)
+- [N1131: a surge's first refusals waited until the whole transaction index had been read](N1131-a-surge-read-the-whole-index.md)
