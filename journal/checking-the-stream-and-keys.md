@@ -13,7 +13,7 @@ One item for each place, and the lease, both held. These did not, in the draft o
 | N1022 | A stream might never close: ids were reused after a vouch, a holder with a hung disk won every survey, and no vouch applied without a doubt. | Ids pass the branch, failed holders are left out, and an impasse takes a vouch. |
 | N1023 | A gateway took a chosen frame that the ledger lacked for one that was gone, and started again. | It asks only once the slot is sealed. |
 | N1024 | A resend could take an earlier request's copy for its own, and so get a revoked receipt. | Hashes that were given up are remembered. |
-| N1028 | Only the newest acknowledged body was looked for, so a disk that lost an earlier one was not suspect. | Any counts. Damage to the last write is left, as [N940](../docs/known-issues.md). |
+| N1028 | Only the newest acknowledged body was looked for, so a disk that lost an earlier one was not suspect. | Any counts. Damage to the last write was [N940](bugs/N940-damaged-last-write-passes-for-a-crash.md). |
 
 ## Other finds
 

@@ -98,7 +98,7 @@ Commit 266d5b04 was a first draft, which was never applied. These are the choice
 
 What is weaker than before:
 
-- Damage to just the last write of one voter's bodies looks like a crash. If the other voters that have that frame are dead too, and the ledger lacks it, its receipts are lost with no warning. Before, the nodes stopped and named the frame.
+- After a reboot, damage to just the last write of a voter's bodies looks like a power cut. That disk then counts as [one that is old unseen](bugs/N940-damaged-last-write-passes-for-a-crash.md). Before, the nodes stopped and named the frame.
 - Each frame costs a voter one more sync of Raft's journal, and one acknowledgement for the builder and for each gateway. A body that goes whole costs 20 echoes too.
 - A gateway's read costs the leader a second round of calls.
 - Frames wait for two or three commits when a voter starts or is told to stop.

@@ -136,6 +136,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N92: `eth_call` failed for good on a long linked list](N92-long-list-call-fails.md)
 - [N93: `flotilla_getProof` read a key without `0x` as decimal](N93-proof-key-decimal.md)
 - [N94: a valid suspect was refused for the rest of the epoch](N94-suspect-refused-for-ever.md)
+- [N940: a voter whose last write of bodies was damaged still counted as proven](N940-damaged-last-write-passes-for-a-crash.md)
 - [N941: the storms counted vouches, and judged none](N941-storms-counted-vouches.md)
 - [N95: helpers refuse true segments](N95-segments-refused.md)
 - [N951: a shed copy of an executed transaction held up the next nonce](N951-shed-copy-holds-up-next-nonce.md)

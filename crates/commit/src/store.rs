@@ -53,13 +53,12 @@ impl<I: Item> Store<I> {
         while self.items.pop_front_if(|item| item.place() < place).is_some() {}
     }
 
-    /// Drops the first item that a start finds without its body, and all after it. None of them was acknowledged, unless
-    /// the disk has lost something.
-    pub fn keep_whole(&mut self, has_body: impl Fn(&I) -> bool) {
-        if let Some(torn) = self.items.iter().position(|item| !has_body(item)) {
-            self.end = self.items[torn].place();
-            self.items.truncate(torn);
-        }
+    /// Takes out the first item that a start finds without its body, and all after it. None of them was acknowledged,
+    /// unless the disk has lost something.
+    pub fn keep_whole(&mut self, has_body: impl Fn(&I) -> bool) -> Vec<I> {
+        let Some(torn) = self.items.iter().position(|item| !has_body(item)) else { return Vec::new() };
+        self.end = self.items[torn].place();
+        self.items.split_off(torn).into()
     }
 
     /// What was accepted in this stream, from a place on.

@@ -1,6 +1,6 @@
 //! The real disk.
 
-use super::{Disk, Io, Mark, memory::Memory, stamp};
+use super::{Disk, Io, Mark, Subject, memory::Memory, stamp};
 use alloy_primitives::B256;
 use bytes::Bytes;
 use flotilla_probe::{Bug, is_planted};
@@ -147,11 +147,11 @@ impl Disk for FileDisk {
         self.run(String::new(), stamp::get)
     }
 
-    fn remember(&self, mark: Mark) {
-        self.memory.iter().for_each(|memory| memory.write(mark));
+    fn remember(&self, subject: Subject, mark: Mark) {
+        self.memory.iter().for_each(|memory| memory.write(subject, mark));
     }
 
-    fn recall(&self) -> Option<Mark> {
-        self.memory.as_ref()?.read()
+    fn recall(&self, subject: Subject) -> Option<Mark> {
+        self.memory.as_ref()?.read(subject)
     }
 }

@@ -9,7 +9,7 @@ mod stamp;
 mod watched;
 
 pub use files::FileDisk;
-pub use memory::{Mark, memory_of};
+pub use memory::{Mark, Subject, memory_of};
 pub(crate) use watched::{Hangs, Watched};
 
 use alloy_primitives::B256;
@@ -42,8 +42,8 @@ pub trait Disk: Send + Sync + 'static {
         Box::pin(std::future::ready(Ok(B256::from(rand::random::<[u8; 32]>()))))
     }
     /// Leaves this in the machine's memory, where it lasts until a reboot.
-    fn remember(&self, _: Mark) {}
-    fn recall(&self) -> Option<Mark> {
+    fn remember(&self, _: Subject, _: Mark) {}
+    fn recall(&self, _: Subject) -> Option<Mark> {
         None
     }
 }

@@ -1,6 +1,6 @@
 //! Tells when a disk hangs, which no error does.
 
-use super::{Disk, Io, Mark};
+use super::{Disk, Io, Mark, Subject};
 use alloy_primitives::B256;
 use bytes::Bytes;
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -91,11 +91,11 @@ impl Disk for Watched {
         self.hangs.time(self.disk.stamp())
     }
 
-    fn remember(&self, mark: Mark) {
-        self.disk.remember(mark);
+    fn remember(&self, subject: Subject, mark: Mark) {
+        self.disk.remember(subject, mark);
     }
 
-    fn recall(&self) -> Option<Mark> {
-        self.disk.recall()
+    fn recall(&self, subject: Subject) -> Option<Mark> {
+        self.disk.recall(subject)
     }
 }

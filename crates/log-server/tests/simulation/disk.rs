@@ -3,7 +3,7 @@
 use crate::dice::Dice;
 use alloy_primitives::B256;
 use bytes::Bytes;
-use flotilla_log_server::disk::{Disk, Io, Mark};
+use flotilla_log_server::disk::{Disk, Io, Mark, Subject};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -24,14 +24,16 @@ pub struct Platter {
     pub sync_ms: u64,
     /// Every write takes this much more.
     pub lag_ms: u64,
+    /// And one of bodies this much more.
+    pub bodies_lag_ms: u64,
     pub nearly_full: bool,
     /// Its machine's.
-    pub memory: Option<Mark>,
+    pub memory: BTreeMap<Subject, Mark>,
 }
 
 impl Platter {
     pub fn lose_power(&mut self, dice: &Dice) {
-        (self.boot, self.memory) = (self.boot + 1, None);
+        (self.boot, self.memory) = (self.boot + 1, BTreeMap::new());
         for (file, (offset, mut bytes)) in std::mem::take(&mut self.writing) {
             if dice.chance(0.5) {
                 bytes.truncate(dice.index(bytes.len() + 1));
@@ -102,7 +104,8 @@ impl Disk for SimDisk {
         if platter.boot == self.boot {
             platter.writing.insert(file.clone(), (offset, data.concat()));
         }
-        self.after_exactly(platter.lag_ms + self.dice.below(platter.sync_ms + 1), move |disk| {
+        let lag_ms = platter.lag_ms + if file.starts_with("bodies") { platter.bodies_lag_ms } else { 0 };
+        self.after_exactly(lag_ms + self.dice.below(platter.sync_ms + 1), move |disk| {
             let (offset, bytes) = disk.writing.remove(&file)?;
             disk.store(file, offset, bytes);
             Some(())
@@ -141,14 +144,14 @@ impl Disk for SimDisk {
         })
     }
 
-    fn remember(&self, mark: Mark) {
+    fn remember(&self, subject: Subject, mark: Mark) {
         let mut platter = self.platter.lock();
         if platter.boot == self.boot {
-            platter.memory = Some(mark);
+            platter.memory.insert(subject, mark);
         }
     }
 
-    fn recall(&self) -> Option<Mark> {
-        self.platter.lock().memory
+    fn recall(&self, subject: Subject) -> Option<Mark> {
+        self.platter.lock().memory.get(&subject).copied()
     }
 }

@@ -4,7 +4,7 @@ use crate::{
     bodies::{Builder, LARGE, SMALL, quiet},
     cut,
     dice::Dice,
-    disk::STAMP,
+    disk::{Files, STAMP},
     for_seeds,
     network::Name,
     rejoin::assert_waits,
@@ -221,6 +221,64 @@ fn a_holder_that_has_lost_its_bodies_is_no_witness_that_there_was_no_receipt() {
         scene.world.start(other);
         assert_eq!(scene.world.wait_for("a leader", |_| true).await.branch, 0);
         assert!(scene.is_in_ledger(frame).await);
+    });
+}
+
+/// The disk then looks just as if the crash had come before that write was synced.
+#[test]
+fn nor_is_one_whose_last_write_of_bodies_is_damaged() {
+    for_seeds(seeds(0..6), async |dice| {
+        let mut scene = Scene::new(dice.clone(), 3).await;
+        let [leader, damaged, other] = &scene.logs.clone()[..] else { unreachable!() };
+        let frame = scene.hidden_receipt(2).await;
+        scene.world.cut_power(other);
+        [leader, damaged].into_iter().for_each(|name| scene.world.kill(name));
+        {
+            let files = &mut scene.world.disks[damaged].lock().files;
+            let (_, bodies) = files.iter_mut().rfind(|(file, _)| file.starts_with("bodies")).unwrap();
+            let key = bodies.windows(frame.len()).position(|bytes| frame == *bytes).unwrap();
+            bodies[key + 64] ^= 1;
+        }
+        [leader, damaged].into_iter().for_each(|name| scene.world.start(name));
+        if dice.chance(0.5) {
+            sleep(Duration::from_millis(dice.below(2000))).await;
+            scene.world.kill(damaged);
+            scene.world.start(damaged);
+        }
+        sleep(Duration::from_secs(10)).await;
+        assert!(scene.world.operator.status().await.is_err());
+        scene.world.start(other);
+        assert_eq!(scene.world.wait_for("a leader", |_| true).await.branch, 0);
+        assert!(scene.is_in_ledger(frame).await);
+    });
+}
+
+#[test]
+fn a_crash_between_a_records_sync_and_its_bodys_needs_no_other_voter() {
+    for_seeds(seeds(0..6), async |dice| {
+        let mut scene = Scene::new(dice, 3).await;
+        let [leader, torn, other] = &scene.logs.clone()[..] else { unreachable!() };
+        let bodies = |files: &Files| files.clone().into_iter().filter(|(file, _)| file.starts_with("bodies"));
+        scene.builder.appender.flush().await.unwrap();
+        sleep(Duration::from_millis(50)).await;
+        let before = scene.world.backups();
+        scene.world.disks[torn].lock().bodies_lag_ms = 1000;
+        cut(&scene.world, |name| **name == *"builder-0", |name| name == leader);
+        scene.builder.append(SMALL).await;
+        sleep(Duration::from_millis(50)).await;
+        assert_ne!(scene.world.backups()[torn], before[torn], "it has no record");
+        scene.world.net.crash(&"builder-0".into());
+        scene.world.cut_power(other);
+        [leader, torn].into_iter().for_each(|name| scene.world.kill(name));
+        {
+            let disk = &mut *scene.world.disks[torn].lock();
+            disk.files.retain(|file, _| !file.starts_with("bodies"));
+            disk.files.extend(bodies(&before[torn]));
+            disk.bodies_lag_ms = 0;
+        }
+        [leader, torn].into_iter().for_each(|name| scene.world.start(name));
+        assert_eq!(scene.world.wait_for("a leader", |_| true).await.branch, 0);
+        scene.standby().take_epoch(scene.builder.epoch).await.unwrap();
     });
 }
 

@@ -192,7 +192,7 @@ impl World {
 
     /// Ends only the process.
     pub fn kill(&mut self, name: &Name) {
-        let memory = self.disks[name].lock().memory;
+        let memory = self.disks[name].lock().memory.clone();
         self.cut_power(name);
         self.disks[name].lock().memory = memory;
     }

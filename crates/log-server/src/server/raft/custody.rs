@@ -3,12 +3,19 @@
 //! Once a voter is sure, it notes the [stamp](Disk::stamp) of its directory, which no copy has. It also notes a random
 //! token, and from then on leaves that in its [machine's memory](Disk::remember) with the place of each synced write,
 //! before anyone hears of the write. Notes that a start cannot confirm are dropped before it writes anything else.
+//!
+//! Bodies are in other files. So the memory also has the last item of a stream that was synced with its body, which tells a
+//! write that a crash cut short from one that was damaged later.
 
 use super::{Evidence, Wal};
-use crate::disk::{Disk, journal::Place};
+use crate::disk::{Disk, Subject, journal::Place};
 use alloy_primitives::B256;
+use flotilla_commit::Digest;
 use parking_lot::Mutex;
 use std::{io, sync::Arc};
+
+/// A mark may not be all zeros.
+const MARKED: [u8; 16] = [1; 16];
 
 pub(in crate::server) struct Custody {
     disk: Arc<dyn Disk>,
@@ -20,7 +27,7 @@ pub(in crate::server) struct Custody {
 impl Custody {
     /// Nothing else may write to `wal` meanwhile.
     pub async fn open(disk: Arc<dyn Disk>, wal: Wal) -> io::Result<Self> {
-        let (notes, stamp, mark) = (wal.notes(), disk.stamp().await?, disk.recall());
+        let (notes, stamp, mark) = (wal.notes(), disk.stamp().await?, disk.recall(Subject::Journal));
         let evidence = match mark {
             Some([token, place]) if notes.token == Some(token) && wal.opened_at().to_bytes() >= place => {
                 Evidence::Proven
@@ -69,8 +76,18 @@ impl Custody {
         Ok(())
     }
 
+    /// Call it before anyone hears that this item and all before it are synced. `None` if there is no such item.
+    pub fn mark_whole(&self, item: Option<Digest>) {
+        self.disk.remember(Subject::Stream, [MARKED, item.unwrap_or_default()]);
+    }
+
+    /// Whether any of these items of a stream was synced with its body. `None` if the machine's memory cannot tell.
+    pub fn was_whole(&self, items: &[Digest]) -> Option<bool> {
+        self.disk.recall(Subject::Stream).map(|[_, last]| items.contains(&last))
+    }
+
     fn mark_with(&self, token: [u8; 16]) {
         let disk = self.disk.clone();
-        self.wal.after_each_sync(move |place: Place| disk.remember([token, place.to_bytes()]));
+        self.wal.after_each_sync(move |place: Place| disk.remember(Subject::Journal, [token, place.to_bytes()]));
     }
 }

@@ -25,7 +25,7 @@ pub(super) struct Running {
     /// The acceptor runs only so far ahead of the ledger.
     unwritten: mpsc::UnboundedSender<(StreamId, Streamed)>,
     offered: Place,
-    /// The stream whose tail it found torn at its start.
+    /// The stream whose tail it found torn at its start, unless it can prove that a crash did that.
     torn_in: Option<StreamId>,
 }
 
@@ -145,19 +145,25 @@ pub(in crate::server) async fn start(
     let (logged, finalized) = voter.wal.replay()?.feed.read(|it| (it.place(), it.final_header().slot()));
     let has_body = |it: &Streamed| it.item.header().is_none_or(|it| voter.wal.bodies().has_body(&it.hash()));
     let is_lost = |(slot, hash)| slot > finalized && !voter.wal.bodies().has_body(&hash);
-    let (reach, has_lost_bodies) = (store.reach(), acknowledged.is_some_and(is_lost));
-    let is_acknowledged = |it: &&Streamed| {
-        it.item.header().is_some_and(|it| Some((it.position.slot, it.hash())) == acknowledged)
-    };
-    let acknowledged_end = store.items(reach.0, logged).find(is_acknowledged).map(Streamed::end);
-    store.keep_whole(|it| it.place() < logged || has_body(it));
+    let is_acknowledged =
+        |it: &Streamed| it.item.header().is_some_and(|it| Some((it.position.slot, it.hash())) == acknowledged);
+    let (stream, torn) = (store.reach().0, store.keep_whole(|it| it.place() < logged || has_body(it)));
     // A crash may tear the tail. But a disk that has lost bodies may have acknowledged what it now lacks.
-    let torn_in = (store.reach() < reach).then_some(reach.0);
-    if torn_in.is_some() && (has_lost_bodies || Some(store.reach().1) < acknowledged_end) {
-        evidence = Evidence::Suspect;
+    if !torn.is_empty() {
+        let has_lost_bodies = acknowledged.is_some_and(is_lost) || torn.iter().any(is_acknowledged);
+        let was_whole = voter.rejoin.custody.was_whole(&Vec::from_iter(torn.iter().map(Streamed::digest)));
+        evidence = evidence.min(match (has_lost_bodies, was_whole) {
+            (true, _) | (_, Some(true)) => Evidence::Suspect,
+            (false, None) => Evidence::Original,
+            (false, Some(false)) => Evidence::Proven,
+        });
     }
+    let torn_in = (!torn.is_empty() && evidence != Evidence::Proven).then_some(stream);
+    let last = store.items(stream, Place::default()).last().map(Streamed::digest);
     let (acceptor, record) = Acceptor::start(store, rand::random(), evidence);
     voter.wal.stream(record, None).await?.await?;
+    // Only now, since the old mark may be all that there is against the disk.
+    voter.rejoin.custody.mark_whole(last);
     let (unwritten, queue) = mpsc::unbounded_channel();
     *voter.streams.running.lock() = Some(Running { acceptor, unwritten, offered: Place::default(), torn_in });
     Ok(run(voter, queue))
@@ -173,16 +179,19 @@ async fn run(
         tokio::select! {
             biased;
             Some(synced) = syncing.next() => {
-                let (mut stream, mut end, frame) = synced?;
+                let (mut last, frame) = synced?;
                 acknowledged = Option::or(frame, acknowledged);
                 // One sync may cover several, and then so does one acknowledgement.
                 while let Some(Some(synced)) = syncing.next().now_or_never() {
-                    (stream, end, _) = synced?;
+                    (last, _) = synced?;
                 }
+                let (stream, end, digest) = last;
+                voter.rejoin.custody.mark_whole(Some(digest));
                 voter.step(AcceptorInput::Synced(stream, end));
             }
             Some((stream, item)) = unwritten.recv() => {
-                let (frame, end) = (item.item.header().map(|it| (it.position.slot, it.hash())), item.end());
+                let frame = item.item.header().map(|it| (it.position.slot, it.hash()));
+                let last = (stream, item.end(), item.digest());
                 let awaited = frame.filter(|_| !is_planted(Bug::ChosenWithoutBody));
                 let body = awaited.map(|(_, hash)| voter.wal.bodies().await_synced(&hash));
                 let record = voter.wal.stream(Record::Accepted(stream, item), acknowledged).await?;
@@ -191,7 +200,7 @@ async fn run(
                     if !is_planted(Bug::ChosenWithoutRecord) {
                         record.await?;
                     }
-                    Ok::<_, std::io::Error>((stream, end, frame))
+                    Ok::<_, std::io::Error>((last, frame))
                 });
             }
             _ = applied.changed() => { voter.step(AcceptorInput::Applied); }
