@@ -256,8 +256,7 @@ impl Stored<'_> {
             let mut bytes = self.read(group[0].1.start..group[group.len() - 1].1.end).await?;
             let (size, header) = (bytes.len() as u64, info.header.clone());
             let decode = move |(chain, range): (Chain, Range<u64>)| {
-                let parts: Vec<EncodedPart> =
-                    codec::decode(&bytes.split_to((range.end - range.start) as usize))?;
+                let parts = parts_in(&bytes.split_to((range.end - range.start) as usize))?;
                 let is_whole = header.blocks[chain.index()].commits_to(&parts);
                 is_whole
                     .then_some((chain, parts))
@@ -312,8 +311,26 @@ async fn encoded(info: SlotInfo, record: Record) -> Result<PutPayload, ArchiveEr
     compute(size, || encode(info, record)).await
 }
 
+/// What [`codec::decode`] would give, with no copy.
+fn parts_in(block: &Bytes) -> Result<Vec<EncodedPart>, DecodeError> {
+    match postcard::take_from_bytes::<Vec<&[u8]>>(codec::strip_version(block)?)
+        .map_err(DecodeError::malformed)?
+    {
+        (parts, []) => Ok(parts.into_iter().map(|part| EncodedPart(block.slice_ref(part))).collect()),
+        (_, rest) => Err(DecodeError::Trailing(rest.len())),
+    }
+}
+
+fn encode_block(parts: Vec<EncodedPart>) -> Bytes {
+    const LENGTH_BYTES: usize = 5;
+    let room = parts.iter().fold(1 + LENGTH_BYTES, |room, part| room + LENGTH_BYTES + part.0.len());
+    let mut block = Vec::with_capacity(room);
+    codec::encode_into(&parts, &mut block);
+    block.into()
+}
+
 fn encode(info: SlotInfo, record: Record) -> PutPayload {
-    let blocks: Vec<Bytes> = record.blocks.into_values().map(|parts| codec::encode(&parts).into()).collect();
+    let blocks = Vec::from_iter(record.blocks.into_values().map(encode_block));
     let index =
         codec::encode(&Index { info, lengths: blocks.iter().map(|block| block.len() as u32).collect() });
     let prefix = [index.len() as u32, crc32fast::hash(&index)].map(u32::to_le_bytes).concat();
