@@ -1,8 +1,11 @@
 //! A builder's ordered, pipelined stream of frames and seals.
 //!
 //! A frame's shares are [spread](super::spread) with its offer to the [stream](flotilla_commit), whose choice lets the
-//! builder go on. At once the frame is proposed too, without waiting for earlier answers. No offer is repeated: the leader
-//! closes a stream that misses an item, and Raft then orders that.
+//! builder go on. The frame is proposed too. No offer is repeated: the leader closes a stream that misses an item, and Raft
+//! then orders that.
+//!
+//! While a stream chooses the items, no receipt waits for the ledger. So those that come while a proposal is on its way
+//! share the next one, and its entry and syncs. Otherwise a proposal does not wait for earlier answers.
 //!
 //! The leader holds the proposal until it has rebuilt the body. If a proposal falls short, later ones repeat all items that
 //! are not yet acknowledged, until one is taken whole. So proposals may be lost, pass each other or be repeated, and the
@@ -43,6 +46,8 @@ const WINDOW: usize = 64;
 const MAX_OPEN: usize = 256;
 const QUEUED_ACKS: usize = 256;
 const MAX_PROPOSALS: usize = 16;
+/// So many items are proposed without waiting, so that a slow ledger still keeps up.
+const FULL_PROPOSAL: usize = 4;
 /// Each waits for its commit, so these must outlast the longest write. Otherwise slow disks would look like silence.
 const MAX_BEATS: usize = 512;
 /// How often a frame that met a full log is offered again.
@@ -218,6 +223,8 @@ impl Pipeline {
         let (mut open, mut flushes) = (VecDeque::<Open>::new(), VecDeque::new());
         let (mut committed, mut proposed, mut proposals) = (0, 0usize, FuturesUnordered::new());
         let (mut fell_short, mut stuck_since, mut writer) = (false, None, Writer::new(Place::default()));
+        // Whether a stream, and not the ledger, was the last to let an item go.
+        let mut is_streaming = false;
         loop {
             while let Some((_, done)) = flushes.pop_front_if(|(needed, _)| *needed <= committed) {
                 _ = oneshot::Sender::send(done, ());
@@ -227,7 +234,9 @@ impl Pipeline {
             let is_gathering = !inputs.is_empty() && has_room;
             // A repeat that cannot hold them all would bring no news.
             let can_overlap = proposals.len() < MAX_PROPOSALS && (!fell_short || open.len() <= WINDOW);
-            let has_news = proposed < taken && can_overlap;
+            let is_sealing = open.back().is_some_and(|last| last.body.is_none());
+            let is_awaited = !is_streaming || fell_short || is_sealing || !flushes.is_empty();
+            let has_news = can_overlap && taken >= proposed + if is_awaited { 1 } else { FULL_PROPOSAL };
             if !is_gathering && (has_news || !open.is_empty() && proposals.is_empty()) {
                 let skipped = if fell_short || proposals.is_empty() { 0 } else { proposed - committed };
                 let after = skipped.checked_sub(1).map(|last| ItemPlace::of(self.epoch, &open[last].item));
@@ -246,7 +255,8 @@ impl Pipeline {
                         // Each item names the one before, so the log has all that come before one that it has.
                         if accepted > 0 && numbers.start + accepted > committed {
                             let last = open.drain(..numbers.start + accepted - committed).next_back();
-                            writer.step(WriterInput::Applied(last.expect("it took some").item.span(self.epoch).end));
+                            let end = last.expect("it took some").item.span(self.epoch).end;
+                            is_streaming &= writer.step(WriterInput::Applied(end)).is_empty();
                             (committed, stuck_since) = (numbers.start + accepted, None);
                         }
                     }
@@ -262,7 +272,7 @@ impl Pipeline {
                         proposals.clear();
                     }
                 },
-                Some(Acked(ack)) = acks.recv() => self.hear(ack, &mut writer, &open),
+                Some(Acked(ack)) = acks.recv() => is_streaming |= self.hear(ack, &mut writer, &open),
                 input = inputs.recv(), if has_room => {
                     let next = match input {
                         None => return Ok(()),
@@ -285,20 +295,21 @@ impl Pipeline {
         }
     }
 
+    /// Says whether that has chosen an item.
     fn hear<I>(
         &self,
         Ack { stream, voters, process, end, .. }: Ack<I>,
         writer: &mut Writer<Span>,
         open: &VecDeque<Open>,
-    ) {
+    ) -> bool {
         let ack = Ack { stream, voters, process, end, items: Vec::new() };
-        if let [WriterEffect::Chosen(end)] = writer.step(WriterInput::Acked(ack))[..] {
-            self.log.0.leader.seen.lock().1 = end;
-            let mut chosen = open.iter().rev().filter(|it| it.item.span(self.epoch).place < end);
-            if let Some((frame, _)) = chosen.find_map(|it| it.body.as_ref()) {
-                self.signals.chosen.send_replace(*frame);
-            }
+        let [WriterEffect::Chosen(end)] = writer.step(WriterInput::Acked(ack))[..] else { return false };
+        self.log.0.leader.seen.lock().1 = end;
+        let mut chosen = open.iter().rev().filter(|it| it.item.span(self.epoch).place < end);
+        if let Some((frame, _)) = chosen.find_map(|it| it.body.as_ref()) {
+            self.signals.chosen.send_replace(*frame);
         }
+        true
     }
 
     async fn listen_for_acks(&self, acked: mpsc::Sender<Acked>) {
