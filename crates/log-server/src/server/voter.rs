@@ -46,6 +46,7 @@ use std::{
 };
 use tokio::{
     sync::watch,
+    task::JoinSet,
     time::{Instant, timeout},
 };
 
@@ -165,7 +166,8 @@ impl Voter {
     async fn run(self: Arc<Self>, mut machine: Machine, host: Host, node: Node) -> Result<(), Error> {
         let (id, evidence) = self.rejoin.prepare().await?;
         machine.found_on(&self.rejoin.configuration()).await?;
-        let acceptor = stream::start(&self, evidence).await?;
+        // It wakes several times a frame, and each time would poll all else here.
+        let mut acceptor = JoinSet::from_iter([stream::start(&self, evidence).await?]);
         let raft =
             StopOnDrop(raft::start(id, self.links.clone(), self.wal.clone(), machine, &host.tuning).await?);
         let raft = self.raft.get_or_init(|| raft.0.clone());
@@ -185,7 +187,7 @@ impl Voter {
             never = super::revocations::keep(&self, &node, host.archive.as_ref()) => match never {},
             never = super::reconfigure::end_abandoned(&self) => match never {},
             never = raft::spread_tallies(&self, raft) => match never {},
-            ended = acceptor => ended,
+            Some(ended) = acceptor.join_next() => ended?,
             never = stream::salvage_in_doubt(&self) => match never {},
             never = stream::keep_open(&self) => match never {},
             never = time::keep(&self) => never,
@@ -217,12 +219,15 @@ impl Voter {
     }
 
     async fn watch_lead(&self, raft: &Raft) -> Result<(), Error> {
-        let mut metrics = raft.metrics();
+        let (mut metrics, mut role) = (raft.metrics(), raft.server_metrics());
         loop {
             metrics.borrow_watched().running_state.clone().map_err(Error::raft)?;
+            // The others change with every entry, which matters only once it is elected.
+            let is_elected = role.borrow_watched().state.is_leader();
+            let changed = async { if is_elected { metrics.changed().await } else { role.changed().await } };
             if self.lead(|_, _| ()).is_ok() {
                 tokio::time::sleep(CHECK_LEAD).await;
-            } else if let Ok(Err(closed)) = timeout(CHECK_LEAD, metrics.changed()).await {
+            } else if let Ok(Err(closed)) = timeout(CHECK_LEAD, changed).await {
                 return Err(metrics
                     .borrow_watched()
                     .running_state

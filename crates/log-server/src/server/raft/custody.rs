@@ -88,6 +88,7 @@ impl Custody {
 
     fn mark_with(&self, token: [u8; 16]) {
         let disk = self.disk.clone();
-        self.wal.after_each_sync(move |place: Place| disk.remember(Subject::Journal, [token, place.to_bytes()]));
+        self.wal
+            .after_each_sync(move |place: Place| disk.remember(Subject::Journal, [token, place.to_bytes()]));
     }
 }

@@ -138,15 +138,16 @@ impl Voter {
 
 /// Records this start, before the voter can adopt its disk. The future then runs the acceptor.
 pub(in crate::server) async fn start(
-    voter: &Voter,
+    voter: &Arc<Voter>,
     mut evidence: Evidence,
-) -> Result<impl Future<Output = Result<(), Error>>, Error> {
+) -> Result<impl Future<Output = Result<(), Error>> + use<>, Error> {
     let raft::Tail { mut store, acknowledged } = voter.wal.tail();
     let (logged, finalized) = voter.wal.replay()?.feed.read(|it| (it.place(), it.final_header().slot()));
     let has_body = |it: &Streamed| it.item.header().is_none_or(|it| voter.wal.bodies().has_body(&it.hash()));
     let is_lost = |(slot, hash)| slot > finalized && !voter.wal.bodies().has_body(&hash);
-    let is_acknowledged =
-        |it: &Streamed| it.item.header().is_some_and(|it| Some((it.position.slot, it.hash())) == acknowledged);
+    let is_acknowledged = |it: &Streamed| {
+        it.item.header().is_some_and(|it| Some((it.position.slot, it.hash())) == acknowledged)
+    };
     let (stream, torn) = (store.reach().0, store.keep_whole(|it| it.place() < logged || has_body(it)));
     // A crash may tear the tail. But a disk that has lost bodies may have acknowledged what it now lacks.
     if !torn.is_empty() {
@@ -166,12 +167,12 @@ pub(in crate::server) async fn start(
     voter.rejoin.custody.mark_whole(last);
     let (unwritten, queue) = mpsc::unbounded_channel();
     *voter.streams.running.lock() = Some(Running { acceptor, unwritten, offered: Place::default(), torn_in });
-    Ok(run(voter, queue))
+    Ok(run(voter.clone(), queue))
 }
 
 /// A record and its body are synced side by side.
 async fn run(
-    voter: &Voter,
+    voter: Arc<Voter>,
     mut unwritten: mpsc::UnboundedReceiver<(StreamId, Streamed)>,
 ) -> Result<(), Error> {
     let (mut syncing, mut applied, mut acknowledged) = (FuturesOrdered::new(), voter.feed.applied(), None);
