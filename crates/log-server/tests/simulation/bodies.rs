@@ -236,7 +236,8 @@ fn a_leader_that_lacks_the_bodies_of_committed_entries_still_serves() {
         world.names().iter().filter(|name| !logs.contains(name)).for_each(|name| world.cut_power(name));
         world.cut_power(emptied);
         world.disks[emptied].lock().files = older;
-        sleep(Duration::from_secs(1)).await;
+        // Until the dead builder's stream has closed. The log would rightly wait for a leader that alone had that entry.
+        sleep(Duration::from_secs(3)).await;
         // The leader answers the others' surveys, but can neither stand nor send entries.
         let others = [bare, emptied].map(|other| (logs[2].clone(), other.clone()));
         world.net.weather.lock().undialled.extend(others);

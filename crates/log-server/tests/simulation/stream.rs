@@ -17,6 +17,9 @@ use flotilla_protocol::{Event, FrameHash, RedoSource};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
+/// Three hops at their slowest. A record may wait behind others' syncs, and behind the start of a segment.
+const SLOWEST_RECEIPT: Duration = Duration::from_millis(3 * 4 + 6 * 3);
+
 struct Scene {
     world: World,
     builder: Builder,
@@ -123,11 +126,47 @@ fn a_leader_that_stands_still_delays_no_frame_or_seal() {
             } else {
                 scene.receipt(dice.pick(&[SMALL, LARGE])).await;
             }
-            // Three hops at their slowest. A record may wait behind others' syncs, and behind the start of a segment.
-            let limit = Duration::from_millis(3 * 4 + 6 * 3);
-            assert!(sent.elapsed() <= limit, "item {count} took {:?}", sent.elapsed());
+            assert!(sent.elapsed() <= SLOWEST_RECEIPT, "item {count} took {:?}", sent.elapsed());
         }
         scene.builder.appender.flush().await.unwrap();
+    });
+}
+
+#[test]
+fn nor_does_another_voter_that_dies_or_falls_silent() {
+    for_seeds(seeds(0..12), async |dice| {
+        let mut scene = Scene::new(dice.clone(), dice.pick(&[3, 5])).await;
+        let victim = scene.logs[1 + dice.index(scene.logs.len() - 1)].clone();
+        match dice.chance(0.5) {
+            true => scene.world.cut_power(&victim),
+            false => _ = scene.world.net.weather.lock().paused.insert(victim),
+        }
+        // That outlasts every wait for it.
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_secs(6) {
+            let sent = Instant::now();
+            scene.receipt(dice.pick(&[SMALL, LARGE])).await;
+            assert!(sent.elapsed() <= SLOWEST_RECEIPT, "a frame took {:?}", sent.elapsed());
+            let asked = Instant::now();
+            scene.gateway.committed().await.unwrap();
+            assert!(asked.elapsed() <= SLOWEST_RECEIPT, "a read took {:?}", asked.elapsed());
+        }
+    });
+}
+
+#[test]
+fn frames_that_come_faster_than_the_ledger_commits_share_its_entries() {
+    for_seeds(seeds(0..4), async |dice| {
+        const FRAMES: u64 = 120;
+        let mut scene = Scene::new(dice, 3).await;
+        let proposals = |scene: &Scene| scene.world.net.calls(&scene.logs[0], "log.propose");
+        let before = proposals(&scene);
+        for _ in 0..FRAMES {
+            scene.builder.append(SMALL).await;
+            sleep(Duration::from_millis(3)).await;
+        }
+        scene.builder.appender.flush().await.unwrap();
+        assert!(proposals(&scene) - before <= FRAMES / 2, "{} proposals", proposals(&scene) - before);
     });
 }
 
