@@ -78,7 +78,7 @@ So the commit no longer follows the voters' hosts, though those withheld up to h
 ### Not explained
 
 - After the reorg, one sending gateway gave sends their receipts 4 s after the redo had ended. [A likely cause](bugs/N1070-late-voters-rank-with-a-dead-one.md) has since been fixed.
-- Receipts paused for 0.6 s when the voter lost power, though it did not lead.
+- Receipts paused for 0.6 s when the voter lost power, though it did not lead. [That did not repeat](shared-entries.md#a-pause-that-did-not-repeat).
 
 ### Mistakes
 

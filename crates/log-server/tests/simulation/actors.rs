@@ -69,6 +69,7 @@ impl Actor {
                 biased;
                 (index, event) = follower.next() => {
                     self.oracle.lock().observe(&mut replica, index, &event);
+                    self.oracle.lock().following_builders.insert(self.name.clone());
                     if matches!(event, Event::Start { .. } | Event::Epoch(_) | Event::Reorg(_)) {
                         building = Either::Left(pending());
                         may_start = !matches!(event, Event::Start { .. });

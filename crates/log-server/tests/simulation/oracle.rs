@@ -30,6 +30,8 @@ pub struct Seen {
     pub newest: Reached,
     /// When each epoch's first frame reached a follower.
     pub first_frames: BTreeMap<Epoch, Instant>,
+    /// Those that have ever had an event from the log.
+    pub following_builders: BTreeSet<Arc<str>>,
     pub leases: BTreeSet<Epoch>,
     pub transactions_made: u64,
     /// Builders make no new transactions.

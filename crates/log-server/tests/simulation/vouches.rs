@@ -23,7 +23,7 @@ pub struct Vouches {
 
 impl Vouches {
     /// The log may wait only if most voters' disks were empty at once, and only for builders that have not kept
-    /// running. The voters must be those of the config.
+    /// running. One that has never heard the log looks like one that has just started. The voters must be those of the config.
     pub fn assert_required(&self, world: &World) {
         let voters = Vec::from_iter(world.cluster.nodes.iter().filter(|node| node.voter));
         let are_most_empty = |disks: &BTreeMap<Name, Files>| {
@@ -36,7 +36,11 @@ impl Vouches {
             let awaited = Vec::from_iter(builders.filter(|name| reason.contains(name)));
             assert!(!awaited.is_empty(), "it waits for no builder: {reason}");
             for builder in awaited {
-                assert!(world.interrupted.contains(builder), "{builder} has kept running: {reason}");
+                let has_followed = world.oracle.lock().following_builders.contains(builder);
+                assert!(
+                    !has_followed || world.interrupted.contains(builder),
+                    "{builder} has kept running: {reason}"
+                );
             }
         }
     }
