@@ -12,6 +12,7 @@ use bytes::{Buf, Bytes};
 use flotilla_protocol::{
     Chain, ChainSet, EncodedPart, Record, RecordHash, RecordHeader, Slot, SlotInfo,
     codec::{self, DecodeError},
+    meter::{self, Work},
 };
 use futures::{
     FutureExt,
@@ -313,6 +314,7 @@ async fn encoded(info: SlotInfo, record: Record) -> Result<PutPayload, ArchiveEr
 
 /// What [`codec::decode`] would give, with no copy.
 fn parts_in(block: &Bytes) -> Result<Vec<EncodedPart>, DecodeError> {
+    meter::count(Work::DecodedBytes, block.len());
     match postcard::take_from_bytes::<Vec<&[u8]>>(codec::strip_version(block)?)
         .map_err(DecodeError::malformed)?
     {

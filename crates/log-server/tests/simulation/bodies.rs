@@ -12,7 +12,7 @@ use crate::{
 };
 use bytes::Bytes;
 use flotilla_log::{
-    Appender, LogClient, Select,
+    Appender, LogClient, Select, Status,
     body::Body,
     ledger::Item,
     messages::{Offer, PutShare},
@@ -236,8 +236,10 @@ fn a_leader_that_lacks_the_bodies_of_committed_entries_still_serves() {
         world.names().iter().filter(|name| !logs.contains(name)).for_each(|name| world.cut_power(name));
         world.cut_power(emptied);
         world.disks[emptied].lock().files = older;
-        // Until the dead builder's stream has closed. The log would rightly wait for a leader that alone had that entry.
-        sleep(Duration::from_secs(3)).await;
+        sleep(Duration::from_secs(1)).await;
+        // No entry may still be due, since the log would rightly wait for a leader that alone had it.
+        let is_idle = |status: &Status| world.archive.is_none() || status.archived == status.finalized;
+        world.wait_for("the archive catch up", is_idle).await;
         // The leader answers the others' surveys, but can neither stand nor send entries.
         let others = [bare, emptied].map(|other| (logs[2].clone(), other.clone()));
         world.net.weather.lock().undialled.extend(others);
