@@ -108,6 +108,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Voters that come back with an empty or old disk](log-old-disks.md)
 - [Telling a power cut from a backup](witnesses.md)
 - [Taking the leader off a frame's path](stream.md)
+- [Frames share the ledger's entries, and what else three roles spend](shared-entries.md)
 - [Keeping what is final when the disks are gone](restore.md). Partly superseded by the next entry.
 - [Named histories, and a restore that never guesses](histories.md)
 - [An archive has an id](archive-ids.md)
