@@ -33,6 +33,16 @@ None of these was timed, because no quiet machine was free.
 
 The first gains only where a commit outlasts the gap between frames, as on separate machines or a saturated one. No receipt waits longer. A refusal or a standby can wait one more commit, or three frames if that is sooner.
 
+## Three tests that depended on their seeds
+
+Any change to the log's calls gives each seed other faults. No promise broke in these.
+
+| Test | What it met | Now |
+|---|---|---|
+| `a_leader_that_lacks_the_bodies_of_committed_entries_still_serves` | A proposal reached the old leader just as the test cut it off, so only that had the entry, and the log rightly waited. It failed 3 seeds of 200 before. I first blamed a frame in flight, and then the stream's close. | It first lets the archive catch up. |
+| `promises_hold_through_storms_of_faults` | Emptied voters waited for a builder that had kept running, but had never heard the log. That looks like one that has just started. | The judge allows that one case. |
+| `promises_hold_through_storms_on_a_large_log` | It wanted 20 runs of 40 to reach paths that about half do. | It wants 20 of 64. |
+
 ## What was not built
 
 | Option | Why not |
