@@ -27,13 +27,24 @@ test("the status page", { skip: noBrowser || noOperator }, async (t) => {
   });
 
   await t.test("raises no alarm over a link with a round trip of 600 ms", async (inner) => {
-    const { page, health } = await open(inner, GATEWAY);
-    await page.route("**/any", (route) => sleep(600).then(() => route.continue()));
-    await health(/^Healthy/);
-    for (const end = Date.now() + 10_000; Date.now() < end; await sleep(100)) {
-      assert.doesNotMatch(`${await page.getByRole("alert").textContent()}`, /^Unknown/);
+    const { page } = await open(inner, GATEWAY);
+    // The page's clock stands still while the real gateway answers, so only the link takes any time.
+    await page.clock.install({ time: 0 });
+    await page.clock.pauseAt(3_600_000);
+    await page.addInitScript(`{
+      const real = fetch;
+      window.fetch = (url, { method, body }) => {
+        const answer = real(url, { method, body }).then((reply) => reply.json());
+        window.answered = Promise.all([window.answered, answer]).then(() => {});
+        return new Promise((resolve) => setTimeout(resolve, 600, { json: () => answer }));
+      };
+    }`);
+    await page.reload();
+    for (let ms = 0; ms < 12_000; ms += 100) {
+      await page.evaluate("window.answered");
+      await page.clock.runFor(100);
+      if (ms > 1_500) assert.doesNotMatch(`${await page.getByRole("alert").textContent()}`, /^Unknown|^Waiting/, `after ${ms} ms`);
     }
-    await page.unrouteAll({ behavior: "ignoreErrors" });
   });
 
   await t.test("names dead nodes while the others serve", async () => {
