@@ -45,4 +45,8 @@ Those are counts from `crates/restore/tests/old.rs`, where a day has 144 slots. 
 
 Of the index, only the newest 2²⁵ rows of each shard are read. A chain node checks each page as it uses it, and rebuilds or doubts a damaged run, so no answer depends on this check. What is lost is the early warning that an old run is damaged while its records are gone too.
 
-**Not done.** It still lists the archive three times, at a request for each thousand slots. That is now most of what grows, about an hour a year at 100 ms a request. Listing ranges in parallel would need no new format.
+It also listed the archive three times, a page after another, which is an hour a year at 100 ms a request. [That is now once, in parallel](bugs/N1151-an-old-bucket-could-not-be-listed.md).
+
+**Rivals.** Any second history turned skimming off, though disks usually part in the last minutes. It now stays on if every history has the skimmed records and no choice needs one. With a rival ten slots from the end of 1,200, a restore reads 435 headers, where it read 435 and then all 1,200.
+
+**Not done.** A year still adds 3,100 round trips for headers and 400 for the listing, or six minutes at 100 ms. A shard with no snapshot needs every record, and a quiet one of 50 GB takes a year to earn its first.

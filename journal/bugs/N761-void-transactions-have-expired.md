@@ -14,3 +14,13 @@
 | Waive the expiry for the listed hashes | A sender who saw a final block past the expiry may have paid again by other means. |
 
 The signer asked for the expiry, so only the signer can lift it.
+
+## A third attempt
+
+This one tried to void fewer.
+
+| Option | Why it is no fix |
+|---|---|
+| Redo, in their old slot, those that touch no chain of a lost frame | Its header names its chains, so this is safe. But under load nearly every frame touches the busy chains, and a transaction that is kept may have needed a void one. |
+| Redo each, and keep it only if its result is the old one | That keeps nearly every receipt and expiry, and is the fix to build. The builder would need a kind of redo that can drop a transaction with its nonce unused, and so its signer's later ones. That is a new entry in the log, with a new promise for `check`. |
+| A command that sends the list and stops at a refusal | The list begins with `lost`, so it would stop at once, and it cannot stop a wallet from sending first. |

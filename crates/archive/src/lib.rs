@@ -17,6 +17,7 @@ mod anchor;
 mod error;
 mod folder;
 mod init;
+mod listing;
 mod location;
 mod objects;
 mod record;

@@ -6,12 +6,6 @@ use futures::future::try_join_all;
 use object_store::path::Path;
 use std::collections::BTreeSet;
 
-const PAGE: usize = 1000;
-
-fn slot_of(name: &str) -> Option<Slot> {
-    name.strip_suffix(".record")?.parse().ok()
-}
-
 impl Archive {
     /// The hash of a slot's record, if an archive has one.
     pub async fn hash_of(&self, slot: Slot) -> Result<Option<RecordHash>, ArchiveError> {
@@ -44,15 +38,7 @@ impl Archive {
             return Ok(Some(near).filter(|near| *near > slot));
         }
         // The archive is far behind, or its older records have been moved off. Only a listing, which is slower, can tell.
-        let mut after = self.path(slot);
-        loop {
-            let mut page = store.page(&self.folder, &after, PAGE).await?;
-            match (page.iter().find_map(|path| slot_of(path.filename()?)), page.pop_last()) {
-                // Only stranded records sort among the others.
-                (None, Some(last)) if last.as_ref().contains(".stranded-") => after = last,
-                (later, _) => return Ok(later),
-            }
-        }
+        self.first_from(store, slot + 1).await
     }
 
     /// Fails if another network has a folder here.
@@ -62,11 +48,6 @@ impl Archive {
             self.on_each(|store| store.list(&root)).await?.into_iter().flat_map(|root| root.folders);
         let other = folders.find(|name| name != self.folder.as_ref() && name.parse::<RecordHash>().is_ok());
         other.map_or(Ok(()), |folder| Err(ArchiveError::OtherNetwork(folder)))
-    }
-
-    /// Every slot that has an object.
-    pub async fn slots(&self) -> Result<BTreeSet<Slot>, ArchiveError> {
-        Ok(self.names_in(&self.folder).await?.iter().filter_map(|name| slot_of(name)).collect())
     }
 
     pub(crate) async fn names_in(&self, folder: &Path) -> Result<BTreeSet<String>, ArchiveError> {

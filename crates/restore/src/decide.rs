@@ -94,8 +94,8 @@ pub struct Bases {
 #[derive(Debug, thiserror::Error)]
 pub enum Refusal {
     #[error(
-        "{0} is not behind, and has slot {1} as final. Start the nodes as usual, and the others copy from it. To \
-         write a new log all the same, add --replace-log"
+        "{0} is not behind, and has slot {1} as final. Start the nodes as usual, and the others copy from it. If \
+         `flotilla status` then asks for it, run `flotilla vouch`. To write a new log all the same, add --replace-log"
     )]
     NotBehind(String, Slot),
     #[error(

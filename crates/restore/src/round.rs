@@ -70,13 +70,9 @@ pub struct Round<'a> {
     intents: Vec<Intent>,
 }
 
-async fn newest_archived(archive: &Archive) -> Result<Slot> {
-    Ok(archive.slots().await?.last().copied().unwrap_or(0))
-}
-
 impl<'a> Round<'a> {
     pub async fn open(archive: &'a Archive) -> Result<Self> {
-        let (all, newest_archived) = (archive.left(PLANS).await?, newest_archived(archive).await?);
+        let (all, newest_archived) = (archive.left(PLANS).await?, archive.newest_slot().await?);
         let (plans, inventories) = (all.last().map_or(0, |(number, _)| *number), BTreeMap::new());
         let mut round = Self {
             archive,
@@ -218,7 +214,7 @@ impl<'a> Round<'a> {
 
     /// Ends the round. The archive's records must be as the plan leaves them.
     pub async fn close(&self, plan: &mut Plan) -> Result<()> {
-        plan.newest_archived = newest_archived(self.archive).await?;
+        plan.newest_archived = self.archive.newest_slot().await?;
         self.archive.leave(PLANS, self.plans + 1, plan).await?;
         Ok(())
     }

@@ -57,9 +57,11 @@ impl<'a> Survey<'a> {
         let mut survey = Self::read(cluster, round, consent, listed, true).await?;
         let Some(&skimmed) = survey.skimmed.last() else { return Ok(survey) };
         survey.check_snapshots(consent).await?;
-        // Skimming serves only for one history, of which no skimmed record is needed.
-        let is_enough = survey.evidence.tree.tips().count() == 1
-            && matches!(&survey.evidence.choices(consent)[..], [it] if it.bases.needed_from > skimmed);
+        // Skimming serves only if all histories share the skimmed records, and no choice needs one.
+        let (tree, choices) = (&survey.evidence.tree, survey.evidence.choices(consent));
+        let is_enough =
+            tree.tips().all(|tip| tree.path(tip).at(skimmed).is_some_and(|span| span.sources.any()))
+                && choices.iter().map(|choice| choice.bases.needed_from).min() > Some(skimmed);
         if is_enough { Ok(survey) } else { Self::read(cluster, round, consent, survey.listed, false).await }
     }
 

@@ -9,7 +9,7 @@ use flotilla_protocol::{
     cluster::{Cluster, Role},
     codec,
 };
-use flotilla_restore::{Consent, restore};
+use flotilla_restore::{Consent, Point, restore};
 use object_store::{memory::InMemory, path::Path};
 use std::sync::Arc;
 
@@ -21,6 +21,7 @@ struct Old {
     cluster: Cluster,
     archive: Archive,
     headers: Vec<RecordHeader>,
+    consent: Consent,
 }
 
 impl Old {
@@ -29,7 +30,12 @@ impl Old {
         let cluster =
             cluster(Params { chains: 1, slot_ms: SLOT_MS, ..Params::default() }, specs(Role::Log, 1));
         let archive = Archive::new(Arc::new(InMemory::new()), Path::default(), &cluster.params);
-        let mut old = Self { headers: vec![RecordHeader::genesis(&cluster.params)], cluster, archive };
+        let mut old = Self {
+            headers: vec![RecordHeader::genesis(&cluster.params)],
+            cluster,
+            archive,
+            consent: Consent::default(),
+        };
         for slot in 1..=slots {
             let branch = reorgs.iter().filter(|reorg| **reorg <= slot).count();
             old.headers.push(RecordHeader::empty(old.headers[slot - 1].child(branch as _, 0), 1));
@@ -66,8 +72,7 @@ impl Old {
     /// Gives the report or the refusal.
     async fn restore(&self) -> String {
         let report =
-            restore(&self.cluster, &self.archive, Vec::new(), &[], &["log-0".into()], Consent::default())
-                .await;
+            restore(&self.cluster, &self.archive, Vec::new(), &[], &["log-0".into()], self.consent).await;
         report.map_or_else(|refusal| refusal.to_string(), |report| report.text)
     }
 
@@ -99,7 +104,19 @@ async fn a_window_is_read_if_it_has_a_reorg_or_a_gap() {
 }
 
 #[tokio::test]
-async fn every_header_is_read_if_there_is_a_rival_or_an_old_record_is_needed() {
+async fn a_rival_that_parts_after_the_old_records_leaves_them_skimmed() {
+    let mut old = Old::new(1_200, &[]).await;
+    old.snapshot(1_150, true).await;
+    old.supplant(1_190).await;
+    let refusal = old.restore().await;
+    assert!(["--to 1190:", "--to 1200:"].iter().all(|choice| refusal.contains(choice)), "{refusal}");
+    old.consent.to = Some(Point::of(&old.headers[1_200]));
+    assert_eq!(old.skimmed().await, 768);
+    assert_eq!(old.archive.slots().await.unwrap().len(), 1_199);
+}
+
+#[tokio::test]
+async fn every_header_is_read_if_there_is_an_old_rival_or_an_old_record_is_needed() {
     let rivalled = Old::new(1_200, &[]).await;
     rivalled.supplant(768).await;
     rivalled.supplant(300).await;
