@@ -595,3 +595,5 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1070: after a reorg, one sending gateway gave receipts 4 s late](N1070-late-voters-rank-with-a-dead-one.md)
 - [N1130: after a rejected record, sends were held for a redo that could not end in time](N1130-a-redo-with-no-forecast.md)
 - [N1131: a surge's first refusals waited until the whole transaction index had been read](N1131-a-surge-read-the-whole-index.md)
+- [N1150: an attester's copy of the archive was not enough to escape from an imported chain](N1150-a-copy-of-the-archive-lacked-the-imports.md)
+- [N1151: a restore could not have listed a bucket that was a few years old](N1151-an-old-bucket-could-not-be-listed.md)

@@ -359,17 +359,52 @@ impl ClusterDir {
 
     /// All of slot 0 on these chains: the listed accounts, the population and what was imported.
     pub fn genesis_state(&self, chains: ChainSet) -> Result<Box<dyn GenesisState>> {
-        imported::whole_state(self.genesis_of(chains)?, self.population()?, self.cluster()?.state.as_deref())
+        self.genesis_state_at(chains, self.cluster()?.state.as_deref())
+    }
+
+    fn genesis_state_at(&self, chains: ChainSet, imports: Option<&str>) -> Result<Box<dyn GenesisState>> {
+        imported::whole_state(self.genesis_of(chains)?, self.population()?, imports)
     }
 }
 
 /// A way to the genesis for those who ask from a thread of their own, and only if they must.
-pub struct GenesisSource(pub ClusterDir, pub tokio::runtime::Handle);
+pub struct GenesisSource {
+    pub dir: ClusterDir,
+    pub runtime: tokio::runtime::Handle,
+    pub imports: ImportsAt,
+}
+
+/// Where imported chains are read. A shard's stand in for a snapshot until it has one, so an archive's copy needs them.
+pub enum ImportsAt {
+    /// The config's `state`.
+    State,
+    Copy(String),
+    CopyOrState(String),
+}
+
+impl GenesisSource {
+    pub fn new(dir: &ClusterDir) -> Self {
+        Self { dir: dir.clone(), runtime: tokio::runtime::Handle::current(), imports: ImportsAt::State }
+    }
+
+    pub fn state(&self, chains: ChainSet) -> Result<Box<dyn GenesisState>> {
+        let (dir, _runtime) = (&self.dir, self.runtime.enter());
+        match &self.imports {
+            ImportsAt::State => dir.genesis_state(chains),
+            ImportsAt::Copy(url) => dir
+                .genesis_state_at(chains, Some(url))
+                .context("users could not escape with this copy of the archive alone"),
+            ImportsAt::CopyOrState(url) => dir.genesis_state_at(chains, Some(url)).or_else(|error| {
+                dir.genesis_state(chains)
+                    .with_context(|| format!("{error}. Nor is it at the config's `state`"))
+            }),
+        }
+    }
+}
 
 impl flotilla_chain::genesis::Source for GenesisSource {
     fn load(&self, chains: ChainSet) -> Result<Arc<dyn GenesisState>, Unreadable> {
-        let _runtime = self.1.enter();
-        Ok(self.0.genesis_state(chains).map_err(|error| crate::explain(&error))?.into())
+        Ok(self.state(chains).map_err(|error| crate::explain(&error))?.into())
     }
 }
 

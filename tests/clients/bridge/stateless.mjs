@@ -2,13 +2,14 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { cpSync, existsSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { keccak256, maxUint256, parseEther, toHex } from "viem";
 import { call, declaring, system } from "../contracts.mjs";
 import { FAUCET, GATEWAY, ask, chainId, connect, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
+import { namesIn, removeFolder } from "../tools/s3.mjs";
 import { ATTESTERS, COIN, DIR, Token, allDelivered, anvil, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, kill, listToken, newKey, ownerKey, portal, without } from "./network.mjs";
 import { another, answers, during, get, sparePort } from "./spares.mjs";
 import { checkpoint, claim, wait } from "./waits.mjs";
@@ -54,6 +55,15 @@ export function testStateless({ s3, dump, key, planted }) {
     assert.match(await get(`${url}/queue/0`), /check-import/);
     await checkImport("unchecked");
     assert.match(await get(`${url}/queue/0`), /signature/);
+  });
+
+  test("an attester's own copy of the archive must have the imported chains", async (t) => {
+    const copy = [...exports, "--archive", s3("archive")];
+    const attest = ["bridge", "attest", ...(await newKey()).flags, "--data-dir", join(DIR, "copied"), "--port", sparePort()];
+    await assert.rejects(flotilla(...attest, ...copy), /could not escape with this copy.*imported\/2\/manifests/s);
+    await flotilla("import", dump, "--chain", 2, "--block", 5000, "--to", s3("archive"));
+    const url = await another(t, "copied", ...copy);
+    await eventually(async () => (await newestSlot(url)) > 5001);
   });
 
   test("imported coin must be backed", async (t) => {
@@ -152,13 +162,14 @@ export function testStateless({ s3, dump, key, planted }) {
   });
 
   test("a token that the import planted is not signed for, and everyone leaves with the archive alone", async () => {
-    const [user, trustee, token] = [await newKey(key), await ownerKey(), await listToken(0)];
+    const [user, last, trustee, token] = [await newKey(key), await newKey(), await ownerKey(), await listToken(0)];
     const pool = (await connect(2, FAUCET).sendTransactionSync({ data: `0x60fe5f536101005ff3`, value: 33n })).contractAddress ?? assert.fail();
     const [credit, proxy] = [await portal.read("queueLength"), await contract(connect(2, FAUCET), system.address, system.abi).read("proxyOf", [chainId(1), pool])];
     await deposit(COIN, 55n, 2, pool);
     await deposit(token, 44n, 2, pool);
     await deposit(token, 22n, 2, proxy);
     await deposit(token, 500n, 2, user.address);
+    await deposit(COIN, 66n, 2, last.address);
     await allDelivered();
     const hash = await flotilla("bridge", "withdraw", "--chain", 2, "--token", token, "--amount", 200, ...user.flags);
     const [coin, [, , withdrawals]] = [await balance(2, COIN, user.address), await bridge.read("summary")];
@@ -182,6 +193,11 @@ export function testStateless({ s3, dump, key, planted }) {
     const pids = pidsOf("");
     for (const pid of pids) process.kill(pid, "SIGKILL");
     await eventually(() => pids.every((pid) => !existsSync(`/proc/${pid}`)));
+    // The portal and the attesters name blocks, and a restore counts slots.
+    rmSync(join(DIR, "data"), { recursive: true });
+    for (const url of config.attesters) await answers(`${url}/record`, /^\[/);
+    const restored = Number(/restored to slot (\d+)/.exec(await flotilla("restore", "--dir", DIR))?.[1]);
+    assert.equal(restored + 5001, JSON.parse(await get(`${config.attesters[0]}/record`))[0]);
     await kill(["publisher", "relayer", ...ATTESTERS]);
     await wait(8);
     /** @param {unknown[]} args */
@@ -205,5 +221,10 @@ export function testStateless({ s3, dump, key, planted }) {
     assert.equal(await paidOnce(COIN, "recover", pool, "--chain", 2, ...trustee.flags), 33n);
     assert.equal(await paidOnce(token, "recover", pool, "--chain", 2, "--token", token, ...trustee.flags), 44n);
     assert.equal(await paidOnce(token, "recover", pool, "--proxy-from", 1, "--chain", 2, "--token", token, ...trustee.flags), 22n);
+
+    // With no snapshot, it starts from the imported chain in that archive.
+    const network = (await namesIn(s3("archive"))).find((name) => name.length === 64);
+    for (const folder of ["state", `archive/${network}/shards`]) await removeFolder(s3(folder));
+    assert.equal(await paidOnce(COIN, "escape", "--chain", 2, ...last.flags), 66n);
   });
 }

@@ -3,7 +3,7 @@
 import { spawn } from "node:child_process";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { basename, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 
 /**
@@ -30,4 +30,21 @@ export async function useS3(port) {
   }
   Object.assign(process.env, { AWS_ACCESS_KEY_ID: accessKey, AWS_SECRET_ACCESS_KEY: secretKey, AWS_SESSION_TOKEN: "" });
   return (prefix) => `s3://records/${prefix}?endpoint=http://127.0.0.1:${port}&region=local`;
+}
+
+/** The address of a folder on the server's file interface, which needs no keys. @param {string} url from `useS3` */
+function filed(url) {
+  const { pathname, searchParams } = new URL(url);
+  return `http://127.0.0.1:${Number(new URL(`${searchParams.get("endpoint")}`).port) + 1}/buckets/records${pathname}/`;
+}
+
+/** @param {string} url @returns {Promise<string[]>} */
+export async function namesIn(url) {
+  const { Entries } = await (await fetch(filed(url), { headers: { accept: "application/json" } })).json();
+  return Entries.map((/** @type {{ FullPath: string }} */ entry) => basename(entry.FullPath));
+}
+
+/** @param {string} url */
+export async function removeFolder(url) {
+  if (!(await fetch(`${filed(url)}?recursive=true`, { method: "DELETE" })).ok) throw new Error(`cannot remove ${url}`);
 }

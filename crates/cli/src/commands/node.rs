@@ -143,7 +143,7 @@ async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
         }
         Role::Chain => {
             dir.check_genesis()?;
-            flotilla_chain::run(node, GenesisSource(dir.clone(), tokio::runtime::Handle::current())).await?;
+            flotilla_chain::run(node, GenesisSource::new(dir)).await?;
         }
         Role::Builder => {
             // This is the running binary even after an upgrade has replaced its file.

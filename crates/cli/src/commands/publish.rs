@@ -56,7 +56,7 @@ pub async fn run(Args { dir, to, keep_days, from, scratch }: Args) -> Result<()>
     // These must fail now, and not when there is a gap.
     dir.check_genesis()?;
     tempfile::tempfile_in(&scratch).map_err(Error::Scratch)?;
-    let genesis = GenesisSource(dir.clone(), Handle::current());
+    let genesis = GenesisSource::new(&dir);
     let past = Archive::of(&operator.cluster)?;
     let past = past.map(|archive| Past::new(archive, params.clone(), genesis, scratch, Handle::current()));
 

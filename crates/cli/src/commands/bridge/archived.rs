@@ -1,7 +1,11 @@
 //! `--archive`, for the commands that take money out when no node runs.
 
 use super::Signer;
-use crate::{archives, cluster_dir::GenesisSource, scratch};
+use crate::{
+    archives,
+    cluster_dir::{GenesisSource, ImportsAt},
+    scratch,
+};
 use anyhow::Result;
 use flotilla_archive::S3Keys;
 use flotilla_bridge::{Archived, Deployment, Key};
@@ -31,7 +35,11 @@ impl FromArchive {
         let runtime = Box::leak(Box::new(Runtime::new()?)).handle();
         let (dir, params) = (&signer.dir, signer.dir.cluster()?.params);
         let archive = runtime.block_on(archives::open_copy(&url, &params))?;
-        let genesis = GenesisSource(dir.clone(), runtime.clone());
+        let genesis = GenesisSource {
+            dir: dir.clone(),
+            runtime: runtime.clone(),
+            imports: ImportsAt::CopyOrState(url),
+        };
         let exports = self.exports.map(|url| Exports::of(&url, S3Keys::from_env(), params.clone()));
         let past =
             Past::new(archive, params.clone(), genesis, scratch::or_default(self.scratch), runtime.clone())

@@ -4,7 +4,7 @@ use super::Signer;
 use crate::{
     archives,
     bridged::{self, read_hex},
-    cluster_dir::{ClusterDir, GenesisSource},
+    cluster_dir::{ClusterDir, GenesisSource, ImportsAt},
     commands::{follow, import, node, publish},
     export_rpc::Gateway,
     local::LOOPBACK,
@@ -45,7 +45,7 @@ pub struct Args {
     /// At the first start, trust the portal's last payable checkpoint and go on from there, and not from genesis
     #[arg(long, requires = "exports", conflicts_with = "follower_port")]
     from_checkpoint: bool,
-    /// Sign only slots that this copy of the archive has [default: the archives in DIR/config.toml]
+    /// Sign only slots that this copy of the archive has. It must have any imported chains too [default: the archives in DIR/config.toml]
     #[arg(long, value_name = "URL", requires = "exports", conflicts_with = "follower_port")]
     archive: Option<String>,
     /// Make the whole state from the archive this often, and stop signing if that fails for as long again
@@ -128,15 +128,16 @@ fn audit(
     let horizon = Horizon { archives, runtime: runtime.clone() };
     let exports = Exports::of(url, S3Keys::from_env(), params.clone())?;
     let mut feed = Feed::new(exports, runtime.clone()).archived_in(archive.clone());
+    let imports = || args.archive.clone().map_or(ImportsAt::State, ImportsAt::Copy);
+    let source = || GenesisSource { imports: imports(), ..GenesisSource::new(dir) };
     let start = || {
         if args.from_checkpoint {
             return Ok(deployment.checkpointed_tip(params, &mut feed)?);
         }
-        let genesis = dir.genesis_state(params.all_chains())?;
+        let genesis = source().state(params.all_chains())?;
         anyhow::Ok(Tip::genesis(params, genesis_roots(&*genesis, params, &scratch)?))
     };
-    let genesis = GenesisSource(dir.clone(), runtime.clone());
-    let past = Past::new(archive, params.clone(), genesis, scratch.clone(), runtime);
+    let past = Past::new(archive, params.clone(), source(), scratch.clone(), runtime);
     let audit = Arc::new(Audit::open(
         &args.data_dir.join("audit"),
         &dir.genesis()?,
