@@ -25,6 +25,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [The seal fixes what a block shows](sealed-blocks.md)
 - [Crossings fail safely](safe-crossings.md)
 - [Importing a chain in bounded memory](import.md)
+- [One imported chain of 20 GB, from its dump to an escape](a-real-chain.md)
 - [Coin logs](coin-logs.md)
 - [Revert data in receipts](revert-reasons.md)
 - [Nonce keys](nonce-keys.md)

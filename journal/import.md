@@ -33,7 +33,7 @@
 | 750,000 of those | 1.1 GB | 43 s | 86 s | 145 MiB |
 | 100 contracts of 150,000 | 1.0 GB | 40 s | 74 s | 196 MiB |
 
-Memory grows with the threads, of which there are at most eight, and by the manifest's 64 bytes a megabyte. At these rates 50 GB is 72 core-minutes, but one thread parses, and it took over half of the wall time. **So 20 minutes for 50 GB is not shown.** It needs an optimised build to parse 600,000 slots a second.
+Memory grows with the threads, of which there are at most eight, and by the manifest's 64 bytes a megabyte. At these rates 50 GB is 72 core-minutes, but one thread parses, and it took over half of the wall time. **So 20 minutes for 50 GB is not shown.** It needs an optimised build to parse 600,000 slots a second. [A later trial](a-real-chain.md) imported 20 GB.
 
 With 1.4 million keys, the chain node that held them peaked at 627 MB from `--alloc` and 106 MB from `--state`. The other took 61 MB either way, since a node now reads only its own chains from `genesis.json`.
 
