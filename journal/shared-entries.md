@@ -39,7 +39,7 @@ Any change to the log's calls gives each seed other faults. No promise broke in 
 
 | Test | What it met | Now |
 |---|---|---|
-| `a_leader_that_lacks_the_bodies_of_committed_entries_still_serves` | A proposal reached the old leader just as the test cut it off, so only that had the entry, and the log rightly waited. It failed 3 seeds of 200 before. I first blamed a frame in flight, and then the stream's close. | It first lets the archive catch up. |
+| `a_leader_that_lacks_the_bodies_of_committed_entries_still_serves` | A proposal reached the old leader just as the test cut it off, so only that had the entry, and the log rightly waited. It failed 3 seeds of 200 before. I first blamed a frame in flight. | It first lets the stream close and the archive catch up. Either wait alone still failed 2 seeds in 100. |
 | `promises_hold_through_storms_of_faults` | Emptied voters waited for a builder that had kept running, but had never heard the log. That looks like one that has just started. | The judge allows that one case. |
 | `promises_hold_through_storms_on_a_large_log` | It wanted 20 runs of 40 to reach paths that about half do. | It wants 20 of 64. |
 

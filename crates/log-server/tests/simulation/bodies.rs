@@ -237,8 +237,8 @@ fn a_leader_that_lacks_the_bodies_of_committed_entries_still_serves() {
         world.names().iter().filter(|name| !logs.contains(name)).for_each(|name| world.cut_power(name));
         world.cut_power(emptied);
         world.disks[emptied].lock().files = older;
-        sleep(Duration::from_secs(1)).await;
-        // No entry may still be due, since the log would rightly wait for a leader that alone had it.
+        // No entry may still be due, such as the stream's close. The log would rightly wait for a leader that alone had it.
+        sleep(Duration::from_secs(3)).await;
         let is_idle = |status: &Status| world.archive.is_none() || status.archived == status.finalized;
         world.wait_for("the archive catch up", is_idle).await;
         // The leader answers the others' surveys, but can neither stand nor send entries.
