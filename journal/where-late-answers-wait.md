@@ -22,7 +22,7 @@ A socket that is being refused now moves to a runtime of its own, which sleeps o
 
 These are single runs. Closing sooner gained nothing, and would refuse in shorter hiccups, so it was dropped.
 
-The whole workload then still had two slow seconds, which short runs had hidden because their index was empty. That was [N1131](bugs/N1131-a-surge-read-the-whole-index.md).
+The whole workload then still had two slow seconds, which short runs had hidden because their index was empty. That was [N1131](bugs/N1131-a-surge-read-the-whole-index.md), whose fix has not been timed at this size.
 
 That run also let 23 of the surge's 25,000 cancels expire, all in one second, and refused none for load. We did not find where they waited. One suspect is that on a shared machine a seal's work has the same priority as the builder and reads of state.
 
