@@ -466,3 +466,21 @@ async fn a_node_that_has_moved_back_is_found_before_the_roster_says_so() {
     tokio::time::timeout(LONG, calls).await.unwrap();
     futures::future::try_join_all((0..4).map(|_| peer.tunnel(&()))).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_call_waits_for_the_thread_that_opened_its_connection_on_another_runtime() {
+    let test = two_nodes();
+    let _server = start(&test).await;
+    let (peer, main) = (server_of(&test, &test.node("verifier-0").net), tokio::runtime::Handle::current());
+    let first = peer.clone();
+    let open = move || {
+        flotilla_net::host_calls_on(main);
+        let own = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        own.block_on(first.call(&WhoAmI, LONG)).unwrap();
+        own
+    };
+    let standing_still = std::thread::spawn(open).join().unwrap();
+    let answer = peer.call(&WhoAmI, LONG).await;
+    standing_still.shutdown_background();
+    assert_eq!(answer.unwrap(), "verifier-0");
+}

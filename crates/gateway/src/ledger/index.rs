@@ -116,3 +116,21 @@ impl Table {
         self.filter[word] & bits == bits
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{Story, crossing, transaction};
+
+    #[test]
+    fn a_slot_that_outgrows_the_last_still_filters_out_most_strangers() {
+        let (mut story, mut index) = (Story::new(0), Index::new(0));
+        for first in (0..4_000).step_by(100) {
+            let parts = story.execute((first..first + 100).map(|nonce| crossing(nonce, true)).collect());
+            index.add_frame(&Vec::from_iter(parts.into_iter().map(|part| part.outline)));
+        }
+        assert!((0..4_000).all(|nonce| index.place(&transaction(nonce).hash).is_some()));
+        let passes = |nonce: &u64| index.tables.iter().any(|table| table.may_have(&transaction(*nonce).hash));
+        assert!((4_000..5_000).filter(passes).count() < 100);
+    }
+}
