@@ -65,6 +65,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Cold starts, general surges and redos](cold-starts-and-redos.md)
 - [A socket's sends, in batches](send-batches.md)
 - [Cheaper sends in the gateway](cheaper-sends.md)
+- [One thread from the voters to the receipts](one-follower-thread.md)
 - [Feeds of receipts](receipt-feeds.md)
 - [One loop for flow](flow-control.md). Partly superseded: the verifiers' pace now [follows the verdicts' delay](refusing-below-capacity.md).
 - [Overload and storms](overload.md). Superseded: its meters and allowances are replaced by [windows](flow-control.md).
