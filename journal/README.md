@@ -171,6 +171,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 ## Testing and measuring
 
 - [Costs that noise cannot move](cost-counters.md)
+- [The independent check of 0.6.0](checking-0.6.0.md)
 - [An independent check of the stream, nonce keys and payments](checking-the-stream-and-keys.md)
 - [Quicker builds](quick-builds.md)
 - [How load is generated and measured](measuring.md)

@@ -1,0 +1,76 @@
+# The independent check of 0.6.0
+
+A model that wrote none of the release checked commit 3f8c2521. It found no lost data and no wrong result. It found one outage, one slow recovery and two misleading texts.
+
+The machine's 32 cores had a load of 80 to 750, and it once ran out of memory. So no time limit is confirmed here. Nothing below was repeated on the final build.
+
+## Finds
+
+| Id | Fault | State |
+|---|---|---|
+| [N1172](bugs/N1172-full-disks-stop-seals-again.md) | Two log disks that filled suddenly stopped all seals. | Fixed in the simulation. The case was not run again on processes. |
+| [N1171](bugs/N1171-a-refill-synced-eight-bodies-at-a-time.md) | A voter with a new disk stored eight frames a sync. | Fixed |
+| N1173 | With one voter's disk left, `restore` said to start the nodes, and left out the vouch that they then wait for. | The message names it. |
+| N1174 | The steps to resume a feed of receipts could be read as comparing block numbers, which keeps revoked receipts. | The manual says to compare hashes. |
+| N1170 | During a redo, a key's next nonce got `earlier_nonce_refused` where the manual says that it waits. A copy of the revoked nonce had probably been shed. | Open. One send met it, and the later runs were not searched for it. The resend ran. |
+
+## Clients' records
+
+Each judge but `check` is a script that shares no code with the product.
+
+| Judge | Promises | Faults | Final transactions | Result |
+|---|---|---|---|---|
+| `check`, after `tests/hosts/run.py` | 1 to 15 | Three cuts of all power, one of the builder and the leader, cut links, a reorg | 80,538 | No violation |
+| A new script, in four runs | 2, 6, 7, 8, 14 and 15, nonce keys, signed expiries, priority calls, both feeds of receipts, and readiness | Kills, pauses, cut links, wiped and slow disks, lost unsynced writes, reorgs with rivals, late copies and surges | 34,488 | None. Each run caught 12 planted errors. |
+| 0.5.0's judge of a record, in two runs | Sends, reads, feeds, proofs and followers | Those, and old disks, changes of voters, shards and settings, and lying builders | 8,323 | None, but that the first run did not know code -32010 |
+| An older audit | 1 to 15 | Five takeovers, and a reorg while every copy of a shard was wiped | 5,119 | None, once coin logs, which it does not know, were left out |
+
+The new script aimed at what had no independent run. After 30,422 removals, each feed of executed receipts equalled the final blocks. With no fault, five surges shed 510 sends and none of 2,357 priority calls. Those led 1,958 of 1,960 mixed frames. No key's next nonce was refused after a lasting receipt (N951), and no gateway stayed ready for 7 s without answering reads (N1073).
+
+A first run with power cuts ended before its check, probably because of N1171. A whole audit was stopped after 20 minutes, before it had judged anything.
+
+## The soak
+
+Tidewater's mix ran for an hour at 2,000 tx/s, with 100,000 users, 100 feeds, an archive and 17 faults. Each node's cache was 192 MiB, so that it would fill. No node was restarted after 13 minutes. The archive was pruned under load.
+
+| Anonymous MiB after | 10 min | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| Builders | 624, 615 | 777, 794 | 839, 863 | 844, 917 | 844, 918 | 845, 924 |
+| Gateways | 629, 639 | 502, 726 | 578, 756 | 640, 776 | 770, 776 | 772, 776 |
+| Largest log node | 233 | 295 | 332 | 333 | 358 | 368 |
+| Largest chain node | 711 | 887 | 917 | 935 | 1,019 | 1,019 |
+| Largest verifier | 82 | 86 | 86 | 86 | 86 | 86 |
+
+Builders, gateways and verifiers level off. No node grew by over 3% in the last ten minutes. Chain nodes still rose by steps of up to 84 MiB, as in [the earlier soak](soak.md), so an hour does not show their ceiling. Threads and descriptors rose and fell with the load, and stayed near or under 135 and 250. Each chain node's disk stayed at 1.2 to 1.3 GB, and each log node's near or under 100 MB.
+
+`check` replayed 7.1 million transactions, and found no wrong receipt, read, root or feed. It did report promise 8: 132,835 late outcomes, 20 seconds of late refusals, and a collapse in the minute when the machine ran out of memory. 29 sends of that minute count as `silently-dropped`. The history shows that each had lost a connection and was then refused, and that none ran.
+
+## The simulation
+
+Seeds 1000 to 1293 ran, and none failed. 13 of them showed K44 or N275. The aim was 10,000, but they had only idle cores. So the rate of false failures is not shown to be under 1%.
+
+| Planted bug | Caught by | Without it |
+|---|---|---|
+| `SkippedRefresh` | 6 of 6 seeds | Not run. `--overlap` now gives that scenario with no bug. |
+| `ReadBehindStream` | 3 of 32, as `stale-read` or `receipt-changed` | Those three pass. No test plants it, nor `HastyReorg`. |
+
+## Earlier cases
+
+Of 259 small cases from earlier testers, 227 were right as they came. Those that need a running cluster were not run.
+
+| Cases | Outcome |
+|---|---|
+| 16 | Right once their set-up was adapted. Most needed `resend`, or a damaged frame, since every voter now has them all. One no longer overfills its batch of polls. |
+| 2 | N1172 and N1173 |
+| 2 | They show limits that the manual states: a lost poll, and receipts of the last half second when every voter goes back to a copy. |
+| 10 | Not judged. They need idle cores or more memory. |
+| 1 | A chain node with a lowered cache took 169 MiB beside its twin's 123, where the case allows 40 more. Before [N710](bugs/N710-lowered-cache-is-ignored.md)'s fix that was 555 beside 269. |
+| 1 | Not run, since it needs a release that 0.6.0 refuses as a peer. |
+
+## Judges that had been changed
+
+| Commit | Verdict |
+|---|---|
+| cb6f0cbf | Looser than it had to be, since any of a maker's other keys excused a refusal. [It is tightened](bugs/N1075-a-resend-outran-its-sender.md). |
+| 3f8c2521 | As strict. The calls, limits and assertions are the same, and each call must still be revoked. |
+| 9fe57e1e | Stricter for each vouch, which nothing judged before. Its bound on their number is looser, 5% for 1%, and a new test covers what that bound could catch. |
