@@ -49,3 +49,7 @@ Where each role's cores went, in the calm 480 s from 140 s on. "Sending" is all 
 - **The tail was one link, and no CPU.** No gateway's core stalled for over 40 ms. The cluster reported the links of two gateways' machines as silent or full. In 16 of the 17 bad windows, one of them was the slowest gateway, mostly in its wait for bodies. It was a full gateway, which takes in 35 MB/s. The sending gateway beside it takes in 15, and refused nothing. So last time's stalled hosts are one cause among two, and what they share is that a full gateway's receipts wait for every byte of a frame.
 - **The typical send mostly waits for the network.** Its own computing is about 4 ms of 32. Each hop takes two to four times the least round trip.
 - **The ceiling is the builder's CPU.** It served 92,000 of 100,000, and **only 78,000 of 140,000,** while every other role had a third or more of its cores idle. A transaction then took 72 µs of the machine, and 7.5 of that in the turn, which alone would stop it at 133,000.
+
+## The second run's question
+
+Do the conditions hold if clients send only to sending gateways, as the design means them to? And what do [the builder's larger frames](builder-roofline.md) and [the follower's thread](one-follower-thread.md) change at this size?
