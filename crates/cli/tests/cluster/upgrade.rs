@@ -21,6 +21,17 @@ struct Release {
     branch: u64,
 }
 
+impl Release {
+    /// Only an index from before 0.4.0 has to be rebuilt first.
+    fn ask(&self, gateway: &Gateway, chain: Chain, method: &str, params: &Value) -> Value {
+        if self.rules < Rules::V4 {
+            gateway.call_when_indexed(chain, method, params)
+        } else {
+            gateway.call(chain, method, params.clone())
+        }
+    }
+}
+
 const RELEASES: [Release; 8] = [
     Release { fixture: include_bytes!("releases/0.1.0.tar.zst"), rules: Rules::V1, archived: 155, branch: 2 },
     Release { fixture: include_bytes!("releases/0.2.0.tar.zst"), rules: Rules::V2, archived: 312, branch: 2 },
@@ -69,12 +80,12 @@ fn includes(new: &Value, old: &Value) -> bool {
     }
 }
 
-fn assert_answers_as_before(dir: &Path, gateway: &Gateway) {
+fn assert_answers_as_before(release: &Release, dir: &Path, gateway: &Gateway) {
     let answers = read_json(&dir.join("answers.json"));
     assert!(answers.as_array().unwrap().len() > 100);
     for old in answers.as_array().unwrap() {
         let chain = serde_json::from_value(old["chain"].clone()).unwrap();
-        let new = gateway.call_when_indexed(chain, old["method"].as_str().unwrap(), &old["params"]);
+        let new = release.ask(gateway, chain, old["method"].as_str().unwrap(), &old["params"]);
         assert!(includes(&new, &old["result"]), "it was {old}\nand is {new}");
     }
 }
@@ -105,7 +116,7 @@ fn resume(release: &Release) {
     settle_in(&dir);
     cluster.resume(&["--vouch-time"]);
     let gateway = cluster.gateway(0);
-    assert_answers_as_before(&dir, &gateway);
+    assert_answers_as_before(release, &dir, &gateway);
 
     let old = read_json(&dir.join("export/roots.json"))["slot"].as_u64().unwrap();
     let at = format!("{old:#x}");
@@ -162,7 +173,7 @@ fn restore(release: &Release) {
     assert!(receipts.len() > 100);
     for old in receipts {
         let chain = serde_json::from_value(old["chain"].clone()).unwrap();
-        let new = gateway.call_when_indexed(chain, "eth_getTransactionReceipt", &old["params"]);
+        let new = release.ask(&gateway, chain, "eth_getTransactionReceipt", &old["params"]);
         let expected =
             if slot_of(&old["result"]) <= release.archived { &old["result"] } else { &Value::Null };
         assert!(includes(&new, expected), "it was {old}\nand is {new}");
@@ -191,7 +202,7 @@ fn redo(release: &Release) {
 
     let (answers, mut redone) = (read_json(&dir.join("answers.json")), 0);
     for old in answers.as_array().unwrap().iter().filter(|old| old["method"] == "eth_getTransactionReceipt") {
-        let ask = |method| gateway.call_when_indexed(HOME, method, &old["params"]);
+        let ask = |method| release.ask(&gateway, HOME, method, &old["params"]);
         let is_final = |status: &Value| status["state"] == "final";
         until("it is final", || Some(ask("flotilla_getTransactionStatus")).filter(is_final));
         if old["chain"] != json!(HOME) {
