@@ -28,7 +28,7 @@ This is one checked run of 3f8c2521, at 40,000 tx/s for 630 s and then through t
 | **A send's finality** | **11.25 s; 12.5 s** at the p99: the rest of its slot, and four more | **11.35 s** | | **12.5 s** | Rule 4 |
 | Verifying a slot | 0.4 s: 10 CPU-seconds on 24 cores | 1.3 s | | 1.7; 4.8 at worst | It has 10 s, so nobody waits |
 | Chain nodes apply a slot, at 78,000 tx/s, from the first that has | | 0.31 s | 0.43 | 0.66 to 1.8 | More work: those that hold chain 7 |
-| They store a final slot, likewise | | 0.05 s | 0.72 | 1.1 to 1.4 | The same machines, which first apply the newest slot |
+| They store a final slot, likewise | | 0.05 s | 0.72 | 1.1 to 1.4 | The same machines |
 | **Redoing 399,000** | 0.6 s: 11 µs each on 8 cores | | | **4.2 s** | The builder |
 | **Starting:** 12.5 to 15.6 GB each | 75 to 95 s, at the 170 MB/s that one wrote | 219 s | 268 | 355 | Not traced. A quarter have more work |
 
@@ -53,3 +53,57 @@ Where each role's cores went, in the calm 480 s from 140 s on. "Sending" is all 
 ## The second run's question
 
 Do the conditions hold if clients send only to sending gateways, as the design means them to? And what do [the builder's larger frames](builder-roofline.md) and [the follower's thread](one-follower-thread.md) change at this size?
+
+## The second table
+
+This is one checked run of 452d2d79, which has 0.6.0's nodes. It cost 344 core-hours. There were two full and four sending gateways, and 474 chain machines, whose shards `plan` spread. The main roles took the quietest of 26 machines. A voter and a chain machine had no power during the three failures. Nothing was wrong or lost, and no outcome was late. **It missed the conditions by more,** with 40 of 60 windows over 100 ms.
+
+**The hosts were far busier than in the first run, so the two do not compare the builds.** They had withheld under 1% of the chosen gateways' cores when I picked them, and then 6 to 26% on average. A bare upload took 3 and 28 ms.
+
+| Phase | The limit, as above | Typical, or half the machines | 90% | Slowest 1%, or the last | Why the last were last |
+|---|---|---|---|---|---|
+| **A send's receipt** | **9 ms** | **36 ms** | | **119** in the median window, and 63 in the best | Slower machines: a sending gateway's host, and then the builder's |
+| In a gateway, before the builder | 0.05 | 0.2 to 0.3 | | 1.3 on the quietest, and 5.7 on the most starved | Its cores stalled up to 1,743 times, for up to 72 ms |
+| In the builder, before execution | 0 or 2.5 | 8.7 | | 44 | Cold reads |
+| A cold read | 2.5 | 11 | | 36 | Starved chain machines read in 5 ms, and the median in 0.4 |
+| Executing a frame of 213; encoding it | 0.3; 0.2 | 2.4; 1.7 | | 12; 8 | The builder's host withheld 8% |
+| A voter's sync | 2 | 1.5 to 3.2 | | 4 to 17 | Three of five were starved, so each majority needed one |
+| **A send's finality** | **11.25 s; 12.5 s** | **11.37 s** | | **12.5 s** | Rule 4 |
+| Verifying a slot | 0.4 s | 1.2 s | | 1.5; 2.8 at worst | |
+| Chain nodes apply a slot, from the first that has | 0.03 s: the median machine's own work | 0.43 s | 0.64 | 1.0 to 1.4 | Holders of the most popular chain, and starved machines |
+| They store a final slot, likewise | 0.01 s, likewise | 0.04 s | 0.51 | 0.7 to 1.2 | More work: all hold chain 7 |
+| **Redoing 181,000** | 0.25 s | | | **5.0 s** | A starved builder |
+| **Starting** | 75 to 95 s | 123 s | 167 | 217 | Not traced |
+
+| Share of cores, over the calm 600 s | Computing | Sending | On disk | Withheld | Waiting | For what |
+|---|---|---|---|---|---|---|
+| The builder | 30% | 22% | 0 | 8% | 39% | Sends, and cold keys |
+| Sending gateways | 10% | 15% | 0 | 6 to 26% | 46 to 69% | Sends, and commits |
+| Full gateways, which had no sends | 7% | 12% | 0 | 4 and 33% | 79 and 47% | Frames |
+| Voters | 8% | 20% | 3% | 4 to 25% | 41 to 65% | Shares |
+| Verifiers | 13% | 6% | 0 | 9% | 73% | The next seal |
+| The median chain machine | 3% | 6% | 0 | 4% | 88% | The next seal, and reads |
+| **The standby, once it had taken over** | 22% | 3% | 0 | **61%** | 14% | Its host |
+
+### What it shows
+
+- **Sending gateways did end the waits for bodies.** Their longest was 79 ms, where a full gateway's had been a second, and none refused for being behind. But no link was reported as bad this time, so that is weak evidence.
+- **The p99 follows the slowest gateway's own delay,** with a rank correlation of 0.66 over the windows. No machine's withheld share has over 0.39, since the starved one keeps changing.
+- **A starved builder keeps its job (N1240).** The takeover after the kill took 35 ms. Seven seconds later the new builder's host began to withhold five of its eight cores. It served about 25,000 a second and **refused 1.1 million sends in a minute,** while the old builder was back as a standby on a healthier host. Refusals ended when the pause deposed it. Builders compare their round trips to the log, and not their cores. In calm traffic 6,274 were refused, in two spells of 2 or 3 s, and three seconds' refusals were slow.
+- **Larger frames ended the fall under overload, and cost waiting.** Offered 100,000 and 140,000, it served 95,000 and 96,000, where the first run served 92,000 and 78,000. The median outcomes took 170 and 234 ms, where they had taken 125 and 189. These are single, unchecked runs on different hosts.
+- The 0.6 s "pause" at a voter's power loss is the report's measure. Cutting the power took 600 ms, and the first receipt came 27 ms later.
+
+## What stands in the way
+
+| Aim | Measured | In the way | What would move it |
+|---|---|---|---|
+| A p50 within twice the limit: 18 ms | 30 to 36 | Hops. A cold read takes 10 ms for 0.5 of work, and about 17 ms lie where no timer is | Direct reads, if the builder's link can carry the packets. Timers on the hops first |
+| A p99 of 100 ms in every window | 43 and 20 windows of 60 | A send stays with one gateway, and waits out whatever befalls that machine or its link | Cores that no other tenant shares. Or a client that sends late bytes to a second gateway, which stock clients do not |
+| No refusal in a fault | 1.1 million | Nothing moves the job from a slow builder | Hand over when a builder's cores are withheld and a standby's are not. That needs false alarms measured first, so it was not put into the release's last hour |
+| 200,000 tx/s | 96,000 | The builder takes 62 µs of its machine a transaction, of which the network is a third | [20 µs in all](builder-roofline.md). Encoding a frame takes 12 |
+
+Finality is at its limit.
+
+## Mistakes
+
+A poll of the slot gauges at 40,000 missed its load in the first run, so those rows are from the overload. Choosing machines by ten quiet seconds predicted little of the next ten minutes.
