@@ -2,13 +2,13 @@
 
 A model that wrote none of the release checked commit 3f8c2521. It found no lost data and no wrong result. It found one outage, one slow recovery and two misleading texts.
 
-The machine's 32 cores had a load of 80 to 750, and it once ran out of memory. So no time limit is confirmed here. Nothing below was repeated on the final build.
+The machine's 32 cores had a load of 80 to 750, and it once ran out of memory. So no time limit is confirmed here. [The last section](#the-final-build) says what was repeated on the final build.
 
 ## Finds
 
 | Id | Fault | State |
 |---|---|---|
-| [N1172](bugs/N1172-full-disks-stop-seals-again.md) | Two log disks that filled suddenly stopped all seals. | Fixed in the simulation. The case was not run again on processes. |
+| [N1172](bugs/N1172-full-disks-stop-seals-again.md) | Two log disks that filled suddenly stopped all seals. | Fixed. The case passes on the final build. |
 | [N1171](bugs/N1171-a-refill-synced-eight-bodies-at-a-time.md) | A voter with a new disk stored eight frames a sync. | Fixed |
 | N1173 | With one voter's disk left, `restore` said to start the nodes, and left out the vouch that they then wait for. | The message names it. |
 | N1174 | The steps to resume a feed of receipts could be read as comparing block numbers, which keeps revoked receipts. | The manual says to compare hashes. |
@@ -74,3 +74,24 @@ Of 259 small cases from earlier testers, 227 were right as they came. Those that
 | cb6f0cbf | Looser than it had to be, since any of a maker's other keys excused a refusal. [It is tightened](bugs/N1075-a-resend-outran-its-sender.md). |
 | 3f8c2521 | As strict. The calls, limits and assertions are the same, and each call must still be revoked. |
 | 9fe57e1e | Stricter for each vouch, which nothing judged before. Its bound on their number is looser, 5% for 1%, and a new test covers what that bound could catch. |
+
+## The final build
+
+Another model, which wrote none of the release either, checked a release build of 452d2d79. It found no lost data and no wrong answer. Each cluster had four cores, which it shared with its clients and the whole CI. So this confirms no time limit either.
+
+| Judge | Faults | Final transactions | Result |
+|---|---|---|---|
+| The script for keys, priority calls and feeds, in four runs | As above. One run resent revoked keyed sends during redos that shed 879 sends. | 34,652 | No violation. None of 1,062 such resends was refused. |
+| `check`, after `tests/hosts/run.py` | Two cuts of all power, two of the builder and the leader, cut links, a reorg | 74,787 | No violation |
+| 0.5.0's judge of a record | As above | 6,661 | No violation |
+| `bench`, scaled down: `four-books` twice, `bots`, `v3-rush`, `tangle`, `contended-reorg` and `makers` | Up to nine a run: reorgs, a paused builder, and kills of the builder, the leader or both | 993,983 | No wrong receipt, read or root, and no refused send ran. Four runs broke time limits. |
+
+**Late answers (N1220, open).** Those four runs were overloaded, and had three reorgs and four faults of the builder in 30 s. Refusals of sends made during a redo took 8 to 12 s, where promise 8 allows 2.1 s. In two runs, 589 outcomes in all missed the limit of 10 s, and the slowest took 12.7 s. `tangle` also delayed bystanders once, against promise 12. This resembles N695. No run of an earlier build finished, so it is not known whether this is new. No count shows how often contended frames overlapped.
+
+**N940.** Two voters gave a receipt while the leader was paused, and then every node was killed. One of the two stayed down, and the other's last body was flipped or cut. All six such receipts stood once the absent voter returned. Where seals were watched, the log waited for that voter, and with no damage it went on alone.
+
+**The history server** gave a follower's answer to all 1,131 lookups, log searches and lists on a whole or mended index, through 76 kills of indexers. In 60 rounds, objects of the index or the archive were deleted, cut, flipped, zeroed or swapped. Of 3,600 reads, 2,152 were right and 1,448 were errors, so none took damage for absence. `archive prune` ran eight times, but had nothing to delete.
+
+**Cases.** 21 of the 22 in `remaining`, `moves` and `proxies` were run and are right, one with its adapted set-up. So is N1172's, with 12 seals in 30 s. A chain node that began with 2 million keys peaked at 99 MiB after `import`, and at 817 MiB with `--alloc`. An imported `ERC20Votes` balance moves with `--first-block`. That case drops the dump's height, so it still reverts without the flag.
+
+**Not run:** the lowered cache's case, the ten cases that need a quiet machine, the soak and the simulation.
