@@ -47,11 +47,11 @@ Builders, gateways and verifiers level off. No node grew by over 3% in the last 
 
 ## The simulation
 
-Seeds 1000 to 1293 ran, and none failed. 13 of them showed K44 or N275. The aim was 10,000, but they had only idle cores. So the rate of false failures is not shown to be under 1%.
+Seeds 1000 to 1308 ran, and none failed. At least 13 showed K44 or N275. The aim was 10,000, but they had only idle cores. Seed 2006 then failed `not-resumed`: after a power cut with one voter dead, a suspect voter took 7.8 s to catch up, and the log served after 11 s (N1175, open).
 
 | Planted bug | Caught by | Without it |
 |---|---|---|
-| `SkippedRefresh` | 6 of 6 seeds | Not run. `--overlap` now gives that scenario with no bug. |
+| `SkippedRefresh` | 6 of 6 seeds | `--overlap` gives that scenario with no bug. Five of six seeds pass, and one shows `cross-chain-shed` (N1176, open). |
 | `ReadBehindStream` | 3 of 32, as `stale-read` or `receipt-changed` | Those three pass. No test plants it, nor `HastyReorg`. |
 
 ## Earlier cases
