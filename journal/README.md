@@ -191,6 +191,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [One machine, before and after the redesign](redesign-on-one-machine.md)
 - [0.3.0 against 0.4.0 on one machine](release-0.4.0.md)
 - [0.4.0 against 0.5.0 on one machine](release-0.5.0.md)
+- [The baseline, 0.5.0 and 0.6.0 on one machine](release-0.6.0.md)
 - [Pruning the archive](pruning.md)
 - [Payments without traces](payments.md)
 - [Searching history](history-search.md)
