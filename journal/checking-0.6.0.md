@@ -94,6 +94,6 @@ Another model, which wrote none of the release either, checked a release build o
 
 **Cases.** 21 of the 22 in `remaining`, `moves` and `proxies` were run and are right, one with its adapted set-up. So is N1172's, with 12 seals in 30 s. A chain node that began with 2 million keys peaked at 99 MiB after `import`, and at 817 MiB with `--alloc`. An imported `ERC20Votes` balance moves with `--first-block`. That case drops the dump's height, so it still reverts without the flag.
 
-**The simulation** ran seeds 20000 to 20412 afterwards, and two failed. Seed 20032 had slow refusals among overlapping faults, like N1220. In seed 20139 no subscriber heard of a reorg that came 1.6 s after a power cut had ended every subscription (N1241, open). Both gateways applied that reorg, and no receipt, status or read was wrong. It is not known whether a subscription had resumed by then, or the judge missed a lapse.
+**The simulation** ran seeds 20000 to 20412 afterwards, and two failed. Seed 20032 had slow refusals among overlapping faults, like N1220. In seed 20139 no subscriber heard of a reorg that came 1.6 s after a power cut had ended every subscription (N1241, open). Both gateways applied that reorg, and no receipt, status or read was wrong. One subscription had not yet resumed. The other's socket showed the new branch in a status, and ended 91 ms after the reorg with no notice. A client that follows the manual then asks for its statuses, so it misses nothing. Why that socket ended is not known.
 
 **Not run:** the lowered cache's case, the ten cases that need a quiet machine, and the soak.
