@@ -88,16 +88,17 @@ test("an exit that could pay and has not run is owed until it is excused, and no
 
 test("a client that takes all of a signing port's connections gives way to another", async (t) => {
   const { hostname: host, port } = new URL(config.attesters[0]);
-  const sockets = [];
-  for (let count = 0; count < 600; count++) {
+  let reply = "";
+  // Another client may free a place at any time, so no one connection is sure to be refused.
+  for (let count = 0; count < 600 && !reply.startsWith("HTTP/1.1 503"); count++) {
     const socket = createConnection({ host, port: Number(port), localAddress: "127.0.0.2" }).on("error", () => {});
     t.after(() => socket.destroy());
     await once(socket, "connect");
-    sockets.push(socket);
+    if (count < 550) continue;
+    socket.write("GET /metrics HTTP/1.1\r\nhost: attester\r\n\r\n");
+    reply = `${await once(socket, "data")}`;
   }
-  const last = sockets[sockets.length - 1];
-  last.write("GET /slot HTTP/1.1\r\nhost: attester\r\n\r\n");
-  assert.match(`${await once(last, "data")}`, /^HTTP.1.1 503/);
+  assert.match(reply, /^HTTP.1.1 503/);
   assert.ok((await fetch(`${config.attesters[0]}/queue/0`)).ok);
 });
 
