@@ -45,6 +45,8 @@ The second run of `makers.toml` also had `collapsed` twice. The host withheld mo
 
 Total CPU is the limit. The best run took 219 µs a served transaction in the nodes and 46 in the generator, which is 30.5 of the 32 cores. Twice 0.5.0's quiet rate of 95,000 needs 168 µs in all. The floors that we could count are [33 for a verifier and 25 for a chain node](shared-entries.md), [20 for the builder's workers](builder-roofline.md), and [26 for the gateways](one-follower-thread.md). The rest is spread thinly, so no single change would do it.
 
-## A test that failed once
+## A test that has become unsteady
 
 `tests/gateway-bound` had one second in which a quarter of the refusals took 125 ms, just as other clusters on that machine were being killed. It then passed four runs of four, with a p99 of 51 to 59 ms for refusals. 3f8c2521 had 33 ms in one run beside those. So the gateway's extra threads probably cost a one-core gateway some of its margin.
+
+It failed again in the next full CI, in another way: the surge served 11,537 a second, where the test wants half of the ramp's best second, 24,116. Both failures had all 32 cores, and the passes 8. The cause is not known (N1242).
