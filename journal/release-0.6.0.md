@@ -49,4 +49,4 @@ Total CPU is the limit. The best run took 219 µs a served transaction in the no
 
 `tests/gateway-bound` had one second in which a quarter of the refusals took 125 ms, just as other clusters on that machine were being killed. It then passed four runs of four, with a p99 of 51 to 59 ms for refusals. 3f8c2521 had 33 ms in one run beside those. So the gateway's extra threads probably cost a one-core gateway some of its margin.
 
-It failed again in the next full CI, in another way: the surge served 11,537 a second, where the test wants half of the ramp's best second, 24,116. Both failures had all 32 cores, and the passes 8. The cause is not known (N1242).
+It failed again in the next full CI, in another way: the surge served 11,537 a second, where the test wants half of the ramp's best second, 24,116. Two more runs, alone on all 32 cores, passed with 67 and 76%. The cause is not known (N1242).
