@@ -3,6 +3,7 @@
 import { encodeFunctionData, parseAbi, parseEventLogs, zeroAddress } from "viem";
 import { getTransactionReceipt, readContract } from "viem/actions";
 import { getTransactionStatus } from "./lookups.mjs";
+import { wholeNumber } from "./numbers.mjs";
 import { run, systemAbi, systemAddress } from "./system.mjs";
 
 /** @import { Address, Client, Hash, Hex } from "viem" */
@@ -48,7 +49,8 @@ export const portalAbi = parseAbi([
  * @param {{ chainId: ChainId, token?: Address, amount: bigint, to: Address }} withdrawal
  * @returns {{ to: Address, data: Hex, value: bigint }}
  */
-export function withdrawal({ chainId, token = zeroAddress, amount, to }) {
+export function withdrawal({ chainId, token = zeroAddress, amount: given, to }) {
+  const amount = wholeNumber("amount", given);
   const data = encodeFunctionData({ abi: bridgeAbi, functionName: "withdraw", args: [token, amount, to] });
   const [first, value] = [(BigInt(chainId) / 100n) * 100n + 1n, token === zeroAddress ? amount : 0n];
   // A leg, unlike a plain call, reverts if the network has no bridge.

@@ -4,7 +4,7 @@ import { decodeFunctionData, encodeFunctionData, formatTransactionRequest, isAdd
 import { parseAccount } from "viem/utils";
 import { RefusedError, RevertedError } from "./errors.mjs";
 import { read, replyOf } from "./gateway.mjs";
-import { optionalNumber } from "./numbers.mjs";
+import { amountOf, optionalNumber } from "./numbers.mjs";
 import { isOpenProxy } from "./proxies.mjs";
 import { declaration, run, systemAbi, systemAddress } from "./system.mjs";
 
@@ -64,8 +64,10 @@ export async function declare(client, parameters, { signerPays }) {
   let { account, chainIds, declareBy, gas, maxFeePerGas, abi, signal, to, data, value, authorizationList, ...rest } = parameters;
   const surplus = Object.entries(rest).find(([, given]) => given !== undefined);
   if (surplus) throw new TypeError(`${surplus[0]} is not a parameter of this action`);
-  [gas, maxFeePerGas, value] = Object.entries({ gas, maxFeePerGas, value }).map(([name, given]) => optionalNumber(name, given));
-  if (!to && !data) throw new TypeError("a call needs `to`, or `data` to create a contract");
+  [gas, maxFeePerGas, value] = [optionalNumber("gas", gas), optionalNumber("maxFeePerGas", maxFeePerGas), amountOf(parameters)];
+  if (!to && (!data || data === "0x")) throw new TypeError("a call needs `to`, or `data` to create a contract");
+  // A payment's memo would run as a constructor, and the coin would be lost.
+  if (!to && value && "to" in parameters) throw new TypeError("`to` is empty: to create a contract with coin, leave it out");
   const { chain, signer } = signerOf(client, account);
   if (declareBy && declareBy !== "accessList" && declareBy !== "run") throw new TypeError('declareBy must be "accessList" or "run"');
   const foreign = chainIds?.find((id) => BigInt(id) / 100n !== BigInt(chain.id) / 100n);
@@ -91,7 +93,7 @@ export async function declare(client, parameters, { signerPays }) {
     });
   }
 
-  const call = { to, data, value, authorizationList };
+  const call = { ...(to && { to }), data, ...(value !== undefined && { value }), authorizationList };
   // A call that reverts has a list too. Its estimate then gives the reason.
   chainIds ??= chainsIn((await simulate("eth_createAccessList", call)).accessList);
   const others = chainIds.filter((id) => Number(id) !== chain.id);
@@ -120,7 +122,7 @@ const asRun = (call, home, others) => ({
 function legsOf({ to, data, value }, home) {
   if (!to) throw new TypeError("a run cannot create a contract");
   const called = data && isAddressEqual(to, systemAddress) ? decodeFunctionData({ abi: systemAbi, data }) : undefined;
-  if (called?.functionName !== "run") return [{ chainId: home, to, data, value }];
+  if (called?.functionName !== "run") return [{ chainId: home, to, data, value: value ?? 0n }];
   if (value) throw new TypeError("a run takes no value: give it to a leg");
   return called.args[0];
 }

@@ -2,18 +2,20 @@
 //
 // No error settles it. A proxy may have made that up, or left another copy with another gateway. Only a final block does.
 
-import { formatTransactionReceipt, keccak256, parseTransaction, recoverTransactionAddress, toHex } from "viem";
-import { DroppedError, RefusedError, UnknownOutcomeError } from "./errors.mjs";
+import { formatTransactionReceipt, fromRlp, isHex, keccak256, parseTransaction, recoverTransactionAddress, slice, toHex, toRlp } from "viem";
+import { DroppedError, RefusedError, UnknownOutcomeError, untilProved } from "./errors.mjs";
 import { expiryIn } from "./expiry.mjs";
 import { waitForFinality } from "./finality.mjs";
 import { fateOnceClosed, nodesOf, read, replyOf, retryAfterOf } from "./gateway.mjs";
 import { nextNonce, nonceKeyIn } from "./nonces.mjs";
 import { optionalNumber } from "./numbers.mjs";
-import { abortError, defaultSignal, jittered, ownReply, sleep } from "./waits.mjs";
+import { defaultSignal, jittered, ownReply, sleep, unlessAborted } from "./waits.mjs";
 
 /** @import { Client, Hex, TransactionSerialized } from "viem" */
 /** @import { Receipt } from "./errors.mjs" */
 /** @import { OutcomeOptions } from "./finality.mjs" */
+/** @import { SigningOptions } from "./send.mjs" */
+/** @typedef {{ onRefusal?: (error: unknown) => void, untilFinal?: (atMs: number, signal: AbortSignal) => Promise<void> }} Hooks */
 /** @typedef {OutcomeOptions & { raw: Hex, expiresAtMs?: number }} ResendParameters */
 
 /** With no time for a retry, these say that the same bytes will fare no better. */
@@ -26,11 +28,35 @@ const NOT_READY = 5;
  * @returns {Promise<Receipt>}
  */
 export async function resend(client, parameters) {
-  // A wallet's send has no bytes, and any other error would say that it had no effect.
-  if (!parameters.raw) throw new UnknownOutcomeError({ cause: new TypeError("resend needs `raw`: with only a hash, call waitForFinality") });
-  const { chainId } = parseTransaction(parameters.raw);
-  if (chainId && chainId !== client.chain?.id) throw new TypeError(`it is signed for chain ${chainId}, but the client's is ${client.chain?.id}`);
-  return settle(client, { receipt: await deliver(client, parameters, { isResend: true }), raw: parameters.raw }, parameters);
+  const raw = await untilProved({ raw: parameters.raw }, async () => wholeBytes(parameters.raw));
+  return untilProved({ hash: keccak256(raw), raw }, async () => {
+    const { chainId } = parseTransaction(raw);
+    if (chainId && chainId !== client.chain?.id) throw new TypeError(`it is signed for chain ${chainId}, but the client's is ${client.chain?.id}`);
+    return settle(client, { receipt: await deliver(client, { ...parameters, raw }, { isResend: true }), raw }, parameters);
+  });
+}
+
+/** Bytes that a store has cut or padded have another hash, whose absence from the chain would prove nothing. @param {unknown} stored */
+function wholeBytes(stored) {
+  if (!stored) throw new TypeError("resend needs `raw`: with only a hash, call waitForFinality");
+  const raw = typeof stored === "string" && stored.trim().toLowerCase();
+  if (!isHex(raw)) throw new TypeError("`raw` must be the hex string that `onSigned` was given");
+  const list = raw.startsWith("0x0") ? slice(raw, 1) : raw;
+  if (toRlp(fromRlp(list)) !== list) throw new TypeError("`raw` is not exactly one transaction");
+  return raw;
+}
+
+/**
+ * Has new bytes stored, and then delivers them. Whoever can read the store may send them, even if `onSigned` fails.
+ * @param {Client} client @param {{ raw: Hex, signal: AbortSignal, onSigned?: SigningOptions["onSigned"] }} signed @param {Hooks} hooks
+ */
+export async function storeAndDeliver(client, { raw, signal, onSigned }, hooks) {
+  const hash = keccak256(raw);
+  const store = async () => onSigned?.({ raw, hash });
+  await unlessAborted(signal, store()).catch((cause) => {
+    throw new UnknownOutcomeError({ hash, raw, cause });
+  });
+  return untilProved({ hash, raw }, () => deliver(client, { raw, signal }, { ...hooks, isResend: false }));
 }
 
 /**
@@ -39,21 +65,19 @@ export async function resend(client, parameters) {
  */
 export async function settle(client, { receipt, raw }, { abi, throwOnRevert = true, signal }) {
   if (receipt.status === "success" || !throwOnRevert) return receipt;
-  return waitForFinality(client, { hash: receipt.transactionHash, abi, signal }).catch((error) => {
-    throw error instanceof UnknownOutcomeError ? Object.assign(error, { raw }) : error;
-  });
+  const hash = receipt.transactionHash;
+  return untilProved({ hash, raw }, () => waitForFinality(client, { hash, abi, signal }));
 }
 
 /**
  * @param {Client} client @param {ResendParameters} parameters
- * @param {{ isResend: boolean, onRefusal?: (error: unknown) => void, untilFinal?: (atMs: number, signal: AbortSignal) => Promise<void> }} caller
+ * @param {Hooks & { isResend: boolean }} caller
  * @returns {Promise<Receipt>}
  */
-export async function deliver(client, { raw, expiresAtMs, signal = defaultSignal() }, { isResend, onRefusal, untilFinal }) {
+async function deliver(client, { raw, expiresAtMs, signal = defaultSignal() }, { isResend, onRefusal, untilFinal }) {
   const [hash, expiry, unsigned] = [keccak256(raw), expiryOf(raw), optionalNumber("expiresAtMs", expiresAtMs)];
   /** @type {any} */
   const request = { method: "eth_sendRawTransactionSync", params: [raw, null, { resend: true, expiresAtMs: unsigned === undefined ? undefined : toHex(unsigned) }] };
-  if (signal.aborted && !isResend) throw abortError(signal);
   const turns = nodesOf(client).map((node) => ({ node, due: 0 }));
   let [cause, refusal, wasOnlyRefused] = [signal.reason, undefined, !isResend];
   for (let attempt = 0; ; attempt++) {
@@ -95,7 +119,9 @@ const expiryOf = (raw) => expiryIn(parseTransaction(raw).accessList ?? []);
  */
 async function finalFate(client, raw, signal) {
   const signer = await recoverTransactionAddress({ serializedTransaction: /** @type {TransactionSerialized} */ (raw) });
-  const { accessList = [], nonce = 0 } = parseTransaction(raw);
+  const { accessList = [], nonce = 0, chainId = client.chain?.id } = parseTransaction(raw);
+  // A mistaken URL would show another chain's nonces and times, and no receipt.
+  if (Number(await read(client, "eth_chainId", [], signal)) !== chainId) return undefined;
   if ((await nextNonce(client, signer, nonceKeyIn(accessList), "finalized", signal)) > nonce) return fateOnceClosed(client, keccak256(raw), "dropped", signal);
   if (expiryOf(raw) === Infinity) return undefined;
   const { timestamp } = await read(client, "eth_getBlockByNumber", ["finalized", false], signal);

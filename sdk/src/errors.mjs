@@ -36,7 +36,7 @@ const causedBy = (cause) => ({ cause: cause instanceof Error ? cause : undefined
 export class UnknownOutcomeError extends BaseError {
   /** @param {{ hash?: Hash, raw?: Hex, cause?: unknown }} fields */
   constructor({ hash, raw, cause }) {
-    super(`The outcome of ${hash ?? "the wallet's transaction"} is unknown. Do not sign it again.`, {
+    super(`The outcome of ${hash ?? "the transaction"} is unknown. Do not sign it again.`, {
       name: "UnknownOutcomeError",
       ...causedBy(cause),
     });
@@ -44,6 +44,20 @@ export class UnknownOutcomeError extends BaseError {
     this.raw = raw;
     /** Why a gateway refused it, if one did. */
     this.reason = replyOf(cause)?.data?.reason;
+  }
+}
+
+/**
+ * For all that is done once a transaction may be in other hands. Any error that is not an outcome becomes an unknown one.
+ * @template T @param {{ hash?: Hash, raw?: Hex }} sent @param {() => Promise<T>} work @returns {Promise<T>}
+ */
+export async function untilProved(sent, work) {
+  try {
+    return await work();
+  } catch (cause) {
+    if (cause instanceof UnknownOutcomeError) throw Object.assign(cause, { raw: sent.raw });
+    const isProved = [RefusedError, DroppedError, RevertedError].some((kind) => cause instanceof kind);
+    throw isProved ? cause : new UnknownOutcomeError({ ...sent, cause });
   }
 }
 

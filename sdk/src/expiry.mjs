@@ -19,12 +19,13 @@ export const expiryIn = (accessList) =>
   Math.min(...accessList.filter(({ address }) => isAddressEqual(address, EXPIRY_ADDRESS)).flatMap(({ storageKeys }) => storageKeys.map(Number)));
 
 /**
- * Reads the network's time, and gives a function that raises a time of this machine's to that. Either may be behind.
+ * Reads the network's time, and gives a function that adds to a time of this machine's as much as that is behind.
  * @param {Client} client @param {AbortSignal} signal
  */
 export async function readClock(client, signal) {
   const header = await read(client, "eth_getHeaderByNumber", ["latest"], signal).catch(() => undefined);
-  return (/** @type {number} */ localMs) => Math.max(localMs, Number(header?.timestamp ?? 0) * 1000);
+  const behindMs = Math.max(0, Number(header?.timestamp ?? 0) * 1000 - Date.now());
+  return (/** @type {number} */ localMs) => localMs + behindMs;
 }
 
 /**

@@ -1,4 +1,3 @@
-import { isHash } from "viem";
 import { RevertedError } from "./errors.mjs";
 import { pollReceipt } from "./poll.mjs";
 
@@ -18,7 +17,6 @@ import { pollReceipt } from "./poll.mjs";
  * @returns {Promise<Receipt>}
  */
 export async function waitForFinality(client, { hash, abi, throwOnRevert = true, signal }) {
-  if (!isHash(hash)) throw new TypeError(`${hash} is not a transaction's hash`);
   const receipt = await pollReceipt(client, { hash, signal }, ["final"]);
   if (throwOnRevert && receipt.status === "reverted") throw new RevertedError({ receipt, abi });
   return receipt;

@@ -1,5 +1,7 @@
+/** @typedef {import("./errors.mjs").Receipt} Receipt */
+/** @typedef {import("./errors.mjs").Revert} Revert */
+
 export * from "./bridge.mjs";
-export * from "./errors.mjs";
 export * from "./finality.mjs";
 export * from "./lookups.mjs";
 export * from "./network.mjs";
@@ -9,4 +11,5 @@ export * from "./sender.mjs";
 export * from "./system.mjs";
 export { declareChains } from "./declare.mjs";
 export { resend } from "./deliver.mjs";
+export { DroppedError, RefusedError, RevertedError, UnknownOutcomeError, decodeRevert } from "./errors.mjs";
 export { throughProxy } from "./proxies.mjs";

@@ -1,8 +1,8 @@
 // Sends with a key that the application holds.
 
-import { bytesToBigInt, bytesToHex, keccak256 } from "viem";
+import { bytesToBigInt, bytesToHex } from "viem";
 import { declareChains } from "./declare.mjs";
-import { deliver } from "./deliver.mjs";
+import { storeAndDeliver } from "./deliver.mjs";
 import { LIFETIME_MS, expiryItem, readClock } from "./expiry.mjs";
 import { read } from "./gateway.mjs";
 import { nextNonce } from "./nonces.mjs";
@@ -44,13 +44,18 @@ export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expi
     const plain = unique(declared, fee);
     const expiring = listing(plain, expiryItem(givenExpiry ?? BigInt(timeFrom(Date.now()) + LIFETIME_MS)));
     const chosen = givenExpiry === undefined && (await paysOnlyFor(plain, expiring)) ? plain : expiring;
-    const raw = await signer.signTransaction(/** @type {TransactionSerializable} */ ({ ...chosen, chainId, nonce: next, maxFeePerGas: fee }));
-    await onSigned?.({ raw, hash: keccak256(raw) });
+    const raw = await sign(signer, { ...chosen, chainId, nonce: next, maxFeePerGas: fee }, signal);
     // A refusal takes a while to become final, and the next send may have its nonce meanwhile. Only one of them can execute.
-    return { raw, receipt: await deliver(client, { raw, signal }, { isResend: false, onRefusal: endTurn }) };
+    return { raw, receipt: await storeAndDeliver(client, { raw, signal, onSigned }, { onRefusal: endTurn }) };
   }
   return nonce === undefined ? inTurn(`${chainId} ${signer.address.toLowerCase()}`, signal, signAndDeliver) : signAndDeliver();
 }
+
+/**
+ * A remote signer may never answer.
+ * @param {LocalAccount} signer @param {DeclaredCall & { chainId: number, nonce: number, maxFeePerGas: bigint }} call @param {AbortSignal} signal
+ */
+export const sign = (signer, call, signal) => unlessAborted(signal, Promise.resolve(signer.signTransaction(/** @type {TransactionSerializable} */ (call))));
 
 export const randomBytes = () => crypto.getRandomValues(new Uint8Array(20));
 /** @param {bigint} most */

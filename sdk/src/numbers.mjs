@@ -10,3 +10,12 @@ export function wholeNumber(name, value) {
 
 /** @param {string} name @param {unknown} value */
 export const optionalNumber = (name, value) => (value === undefined || value === null ? undefined : wholeNumber(name, value));
+
+/**
+ * The coin that a call pays. It may name none, but `null`, or `undefined` with nothing else to do, is an amount that is missing.
+ * @param {{ value?: unknown, data?: string, authorizationList?: unknown }} call
+ */
+export function amountOf(call) {
+  const hasPurpose = (call.data ?? "0x") !== "0x" || call.authorizationList !== undefined;
+  return call.value === undefined && (hasPurpose || !("value" in call)) ? undefined : wholeNumber("value", call.value);
+}

@@ -1,7 +1,8 @@
 // Follows a transaction by its hash. No failed read says anything of its outcome.
 
-import { DroppedError, UnknownOutcomeError } from "./errors.mjs";
-import { findReceipt, getStatus, nodesOf } from "./gateway.mjs";
+import { isHash, toHex } from "viem";
+import { DroppedError, UnknownOutcomeError, untilProved } from "./errors.mjs";
+import { findReceipt, getStatus, nodesOf, read } from "./gateway.mjs";
 import { getTransactionStatus } from "./lookups.mjs";
 import { defaultSignal, sleep } from "./waits.mjs";
 
@@ -12,7 +13,11 @@ import { defaultSignal, sleep } from "./waits.mjs";
  * Its receipt, read after it has reached one of `states`.
  * @param {Client} client @param {Lookup} lookup @param {TransactionStatus["state"][]} states
  */
-export async function pollReceipt(client, { hash, signal = defaultSignal() }, states) {
+export const pollReceipt = (client, lookup, states) => untilProved({ hash: lookup.hash }, () => poll(client, lookup, states));
+
+/** @param {Client} client @param {Lookup} lookup @param {TransactionStatus["state"][]} states */
+async function poll(client, { hash, signal = defaultSignal() }, states) {
+  if (!isHash(hash)) throw new TypeError(`${hash} is not a transaction's hash`);
   /** The slot by which another transaction took its nonce. A reorg can undo that until the slot is final. */
   let droppedBy = Infinity;
   let cause;
@@ -23,8 +28,12 @@ export async function pollReceipt(client, { hash, signal = defaultSignal() }, st
     let finalSlot = -1;
     try {
       if (droppedBy < Infinity) ({ finalSlot } = await getStatus(node, signal));
-      const { state, searchedThrough } = await getTransactionStatus(node, { hash, signal });
+      const { state, slot, revisions, searchedThrough } = await getTransactionStatus(node, { hash, signal });
       const receipt = states.includes(state) && (await findReceipt(node, hash, signal));
+      // A proxy may have cached a receipt that a reorg has since revoked.
+      if (receipt && revisions > 0 && receipt.blockHash !== (await read(node, "eth_getHeaderByNumber", [toHex(slot ?? 0)], signal)).hash) {
+        throw new Error("its receipt is from a block that a reorg replaced");
+      }
       if (receipt) return receipt;
       cause = new Error(`its state is "${state}"${receipt === false ? "" : ", but it has no receipt on this chain"}`);
       // A follower that has lost its gateway would say so for ever.

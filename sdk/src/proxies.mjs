@@ -15,12 +15,12 @@ const callSystem = (client, data, signal) => read(client, "eth_call", [{ to: sys
  * @param {Client} client of the home chain @param {Leg & { signal?: AbortSignal }} call
  * @returns {Promise<{ to: Address, data: Hex }>}
  */
-export async function throughProxy(client, { chainId, to, value, data, signal }) {
+export async function throughProxy(client, { chainId, to, signal, ...call }) {
   if (!client.chain) throw new TypeError("the client has no chain");
   const [home, args] = [client.chain.id, /** @type {const} */ ([BigInt(chainId), to])];
   const found = await callSystem(client, encodeFunctionData({ abi, functionName: "proxyOf", args }), signal);
   const proxy = decodeFunctionResult({ abi, functionName: "proxyOf", data: found });
-  return run(leg({ chainId: home, address: systemAddress, abi, functionName: "open", args }), { chainId: home, to: proxy, value, data });
+  return run(leg({ chainId: home, address: systemAddress, abi, functionName: "open", args }), { ...call, chainId: home, to: proxy });
 }
 
 /** @param {Client} client @param {Address} address @param {AbortSignal} [signal] */

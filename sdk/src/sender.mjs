@@ -1,17 +1,17 @@
 // Sends many calls at once from one account. Each has a nonce key to itself, so none waits for another or fails with it.
 
-import { bytesToBigInt, isAddressEqual, keccak256 } from "viem";
+import { bytesToBigInt, isAddressEqual } from "viem";
 import { callOf, declareChains, signerOf } from "./declare.mjs";
-import { deliver, settle } from "./deliver.mjs";
+import { settle, storeAndDeliver } from "./deliver.mjs";
 import { DroppedError, RefusedError } from "./errors.mjs";
 import { LIFETIME_MS, expiryItem, finalityWatch, readClock } from "./expiry.mjs";
 import { read } from "./gateway.mjs";
-import { listing, randomBytes, unique, usualFee } from "./key.mjs";
+import { listing, randomBytes, sign, unique, usualFee } from "./key.mjs";
 import { NEW_KEY_GAS, nextNonce, nonceKeyItem } from "./nonces.mjs";
 import { optionalNumber } from "./numbers.mjs";
 import { cached, defaultSignal, turns, unlessAborted } from "./waits.mjs";
 
-/** @import { Abi, Client, ContractFunctionArgs, ContractFunctionName, ContractFunctionParameters, LocalAccount, TransactionSerializable } from "viem" */
+/** @import { Abi, Client, ContractFunctionArgs, ContractFunctionName, ContractFunctionParameters, LocalAccount } from "viem" */
 /** @import { Call, DeclareOptions } from "./declare.mjs" */
 /** @import { Receipt } from "./errors.mjs" */
 /** @import { SendOptions } from "./send.mjs" */
@@ -32,6 +32,15 @@ import { cached, defaultSignal, turns, unlessAborted } from "./waits.mjs";
 
 /** How long the fee and the network's time are used before they are read again. */
 const FRESH_MS = 1000;
+
+/**
+ * An option that is `undefined` or `null` was not given. A payee or an amount that is so stays, to be refused.
+ * @template {object} T @param {T} parameters @param {object} defaults @returns {T}
+ */
+function withDefaults(parameters, defaults) {
+  const given = Object.entries(parameters).filter(([name, it]) => (it ?? undefined) !== undefined || name === "to" || name === "value");
+  return /** @type {T} */ ({ ...defaults, ...Object.fromEntries(given) });
+}
 
 /**
  * @param {Client} client of the home chain @param {SenderOptions} [options] Those of `send` are defaults for every call.
@@ -58,7 +67,7 @@ export function createSender(client, { account, maxInFlight = 1024, firstKey, ..
    * @param {Call & KeyedOptions} parameters @returns {Promise<Receipt>}
    */
   async function send(parameters) {
-    const { chainId, expiresInMs, maxFeePerGas, onRefusal, onSigned, throwOnRevert, signal = defaultSignal(), ...call } = { ...defaults, ...parameters };
+    const { chainId, expiresInMs, maxFeePerGas, onRefusal, onSigned, throwOnRevert, signal = defaultSignal(), ...call } = withDefaults(parameters, defaults);
     if (chainId !== undefined && Number(chainId) !== chain.id) throw new TypeError(`the call is for chain ${chainId}, but the client's is ${chain.id}`);
     const named = /** @type {Pick<DeclareOptions, "account">} */ (call).account;
     if (named && !isAddressEqual(signerOf(client, named).signer.address, signer.address)) throw new TypeError("the call is for another account than the sender's");
@@ -75,14 +84,13 @@ export function createSender(client, { account, maxInFlight = 1024, firstKey, ..
       const [fee, timeFrom, nonce] = await unlessAborted(signal, Promise.all([givenFee ?? price(signal).then(usualFee), clock(), known]));
       const declared = await declareChains(client, { ...call, account: signer, maxFeePerGas: fee, signal });
       const expiry = timeFrom(calledAt) + lifetime;
-      if (Date.now() >= expiry) throw Object.assign(new RefusedError({ cause: new Error("it expired before it was signed") }), { reason: "expired" });
+      if (Date.now() >= calledAt + lifetime) throw Object.assign(new RefusedError({ cause: new Error("it expired before it was signed") }), { reason: "expired" });
       const keyed = listing(listing(unique(declared, fee), expiryItem(BigInt(expiry))), nonceKeyItem(held.key), NEW_KEY_GAS);
-      const raw = await signer.signTransaction(/** @type {TransactionSerializable} */ ({ ...keyed, chainId: chain.id, nonce, maxFeePerGas: fee }));
+      const raw = await sign(signer, { ...keyed, chainId: chain.id, nonce, maxFeePerGas: fee }, signal);
       left = undefined;
-      await onSigned?.({ raw, hash: keccak256(raw) });
       // A callback's error must not pass for the send's.
       const refused = (/** @type {unknown} */ error) => (endTurn(), queueMicrotask(() => onRefusal?.(error)));
-      const receipt = await deliver(client, { raw, signal }, { isResend: false, onRefusal: refused, untilFinal }).catch((error) => {
+      const receipt = await storeAndDeliver(client, { raw, signal, onSigned }, { onRefusal: refused, untilFinal }).catch((error) => {
         if (error instanceof RefusedError || error instanceof DroppedError) left = { key: held.key };
         throw error;
       });

@@ -1,6 +1,7 @@
 // The system contract, and the calls that it takes.
 
 import { encodeFunctionData, parseAbi, toHex } from "viem";
+import { amountOf } from "./numbers.mjs";
 
 /** @import { Abi, AccessList, Address, ContractFunctionArgs, ContractFunctionName, ContractFunctionParameters, EncodeFunctionDataParameters, Hex } from "viem" */
 /** @typedef {number | bigint} ChainId */
@@ -46,7 +47,7 @@ export function declaration(chainIds) {
  * @returns {{ to: Address, data: Hex }}
  */
 export function run(...legs) {
-  const whole = legs.map(({ chainId, to, value = 0n, data = "0x" }) => ({ chainId: BigInt(chainId), to, value, data }));
+  const whole = legs.map((it) => ({ chainId: BigInt(it.chainId), to: it.to, value: amountOf(it) ?? 0n, data: it.data ?? "0x" }));
   return { to: systemAddress, data: encodeFunctionData({ abi: systemAbi, functionName: "run", args: [whole] }) };
 }
 

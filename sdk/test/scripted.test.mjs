@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bridgeAbi, bridgeAddress, createSender, declareChains, decodeRevert, defineNetwork, getClaims, getCoinPayments, resend, run, send, UnknownOutcomeError, waitForFinality } from "@flotilla/sdk";
+import { bridgeAbi, bridgeAddress, createSender, declareChains, decodeRevert, defineNetwork, getClaims, getCoinPayments, RefusedError, resend, run, send, UnknownOutcomeError, waitForFinality, withdrawal } from "@flotilla/sdk";
 import { concat, createClient, custom, encodeEventTopics, fallback, http, keccak256, parseTransaction, toHex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 
@@ -27,6 +27,7 @@ const blockAt = (ms) => result({ timestamp: toHex(Math.floor(ms / 1000)) });
 const longAfter = { eth_getBlockByNumber: [blockAt(2 * Date.now())] };
 const expiryOf = (raw) => Number(parseTransaction(raw).accessList?.find(({ address }) => address.endsWith("f109"))?.storageKeys[0]);
 const USUAL = {
+  eth_chainId: [result("0x1f5")],
   eth_getTransactionCount: [result("0x7")],
   flotilla_getNonce: [result("0x3")],
   eth_gasPrice: [result("0xffffffffffff")],
@@ -450,4 +451,107 @@ test("a sender's calls do not fail together with a read that they shared", async
   const { client } = gateway({ eth_gasPrice: [error(-32603, "internal"), result("0x1")], [SEND]: [executed] });
   const sender = createSender(client);
   for (const { status } of await Promise.all([1, 2, 3].map(() => sender.send(payment)))) assert.equal(status, "success");
+});
+
+/** The plain `send` and a sender's, each of which has one send out at a time. */
+const bothSends = (client) => [(call) => send(client, call), createSender(client, { maxInFlight: 1 }).send];
+const never = () => new Promise(() => {});
+
+test("whatever goes wrong while the bytes are being stored leaves the outcome unknown", async () => {
+  const { client, asked } = gateway({ [SEND]: [executed] });
+  const foreign = new RefusedError({ cause: undefined });
+  for (const pay of bothSends(client)) {
+    for (const [isAborted, reply] of [[true, () => {}], [true, never], [false, lost], [false, () => Promise.reject(foreign)], [false, () => assert.fail()]]) {
+      const [signal, abortAt] = abortable();
+      let stored;
+      const onSigned = (signed) => ((stored = signed), (isAborted ? abortAt(reply) : reply)());
+      const { name, raw, hash } = await pay({ ...payment, signal, onSigned }).catch((error) => error);
+      assert.deepEqual({ name, raw, hash }, { name: "UnknownOutcomeError", ...stored });
+    }
+  }
+  assert.deepEqual(asked(SEND), []);
+});
+
+test("a signer that hangs holds up no later send", async () => {
+  const { client } = gateway({ [SEND]: [executed] });
+  const { signTransaction } = client.account;
+  for (const pay of bothSends(client)) {
+    const [signal, abortAt] = abortable();
+    client.account.signTransaction = abortAt(never);
+    await assert.rejects(pay({ ...payment, signal }), { name: "AbortError" });
+    client.account.signTransaction = signTransaction;
+    assert.equal((await pay(payment)).status, "success");
+  }
+});
+
+test("stored bytes that come back changed get their receipt, or stay unknown", async () => {
+  const { client, asked } = gateway({ ...longAfter, [SEND]: [executed], eth_getTransactionCount: [result("0x8")] });
+  const raw = await client.account.signTransaction({ to: payment.to, chainId: chain.id, nonce: 7, maxFeePerGas: 1n });
+  const legacy = await client.account.signTransaction({ to: payment.to, chainId: chain.id, gasPrice: 1n });
+  for (const whole of [raw, legacy]) {
+    for (const stored of [`${whole}\n`, `\uFEFF${whole}\r\n`, `${whole}   `, whole.toUpperCase()]) {
+      assert.equal((await resend(client, { raw: stored })).transactionHash, keccak256(whole));
+    }
+  }
+  const elsewhere = await client.account.signTransaction({ to: payment.to, chainId: chain.id + 1, maxFeePerGas: 1n });
+  const damaged = [raw.slice(0, -1), raw.slice(0, -2), `${raw}00`, raw.slice(2), "0x", Buffer.from(raw), elsewhere];
+  for (const given of [...damaged.map((raw) => ({ raw })), { raw, expiresAtMs: "soon" }, { raw, signal: null }]) {
+    await assert.rejects(resend(client, given), { name: "UnknownOutcomeError", raw: given.raw });
+  }
+  assert.equal(asked(SEND).length, 8);
+  await assert.rejects(waitForFinality(client, { hash: `${hash}\n` }), { name: "UnknownOutcomeError" });
+});
+
+test("another chain's URL proves neither a drop nor an expiry", async () => {
+  const [signal, abortAt] = abortable();
+  const { client } = gateway({ ...longAfter, [SEND]: [tooLow, tooLow, abortAt(tooLow)], eth_chainId: [result("0x1f6")] });
+  await assert.rejects(send(client, { ...payment, nonce: 0, signal }), { name: "UnknownOutcomeError" });
+});
+
+test("a cached receipt from before a reorg does not pass as final", async () => {
+  const [revoked, standing] = [1, 2].map((branch) => toHex(branch, { size: 32 }));
+  const { client } = gateway({
+    flotilla_getTransactionStatus: [result({ state: "final", slot: 3, revisions: 1 })],
+    eth_getHeaderByNumber: [result({ hash: standing })],
+    eth_getTransactionReceipt: [result({ status: "0x0", blockHash: revoked }), result({ status: "0x1", blockHash: standing })],
+  });
+  assert.equal((await waitForFinality(client, { hash })).status, "success");
+});
+
+test("the time that a call waits counts towards its expiry, whichever clock is ahead", async (t) => {
+  let now = 1e12;
+  t.mock.method(Date, "now", () => now);
+  for (const ahead of [0, 1e7]) {
+    for (const wait of [5000, 20_000]) {
+      const { client, asked } = gateway({ [SEND]: [executed], eth_getHeaderByNumber: [() => blockAt((now += wait) + ahead)()] });
+      const expiry = now + ahead + 8000;
+      const outcome = await createSender(client).send({ ...payment, expiresInMs: 8000 }).then(() => expiryOf(asked(SEND)[0][0]), ({ reason }) => reason);
+      assert.equal(outcome, wait < 8000 ? expiry : "expired");
+    }
+  }
+});
+
+test("an option that is undefined or null leaves the sender's own", async () => {
+  const [{ client }, stored] = [gateway({ [SEND]: [executed] }), []];
+  const sender = createSender(client, { expiresInMs: 1e7, onSigned: ({ raw }) => stored.push(raw) });
+  for (const none of [undefined, null]) await sender.send({ ...payment, expiresInMs: none, onSigned: none, signal: none });
+  assert.deepEqual(stored.map((raw) => expiryOf(raw) > Date.now() + 1e6), [true, true]);
+});
+
+test("a missing payee or amount is an error", async () => {
+  const { client, asked } = gateway({ [SEND]: [executed] });
+  const { to, ...noPayee } = payment;
+  for (const pay of bothSends(client)) {
+    await assert.rejects(pay({ ...noPayee, data: "0x" }), TypeError);
+    for (const none of [undefined, null, ""]) {
+      for (const data of [undefined, "0x", "0x00"]) await assert.rejects(pay({ ...payment, to: none, data }), TypeError);
+      for (const data of [undefined, "0x"]) await assert.rejects(pay({ ...payment, value: none, data }), TypeError);
+      assert.throws(() => run({ chainId: 502, to, value: none }), TypeError);
+      assert.throws(() => withdrawal({ chainId: 502, to, amount: none }), TypeError);
+    }
+    await assert.rejects(pay({ ...payment, value: null, data: "0x01" }), TypeError);
+  }
+  assert.deepEqual(asked(SEND), []);
+  const { value: _, ...noAmount } = payment;
+  for (const call of [noAmount, { ...payment, value: undefined, data: "0x01" }, { ...noPayee, data: "0x00" }]) await send(client, call);
 });
