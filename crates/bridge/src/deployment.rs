@@ -144,8 +144,9 @@ impl Deployment {
     }
 
     /// The slot whose state a freeze would pay out, unless a later checkpoint comes first. It is 0 if there is none.
+    /// Fails if Ethereum's node is behind.
     pub fn payable_slot(&self) -> Result<Slot> {
-        Ok(self.payable_checkpoint(self.ethereum.head()?)?.1.slot)
+        Ok(self.payable_checkpoint(self.ethereum.present()?)?.1.slot)
     }
 
     pub(crate) fn last_posted_at(&self, at: Header) -> Result<u64> {

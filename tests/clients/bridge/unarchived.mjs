@@ -47,6 +47,22 @@ export function testUnarchived({ token, archive, exports }) {
     assert.equal(await balance(2, token, FAUCET.address), 10n);
   });
 
+  test("prune deletes nothing on the word of a stale node, or of a directory that lacks the bridge's files", async (t) => {
+    const dir = join(DIR, "../pruner");
+    /** @param {string[]} names */
+    const give = (...names) => names.forEach((name) => cpSync(join(DIR, name), join(dir, name)));
+    const prune = () => flotilla("archive", "prune", `file://${archive}`, "--dry-run", "--dir", dir);
+    give("config.toml", "keys/operator.pem");
+    await assert.rejects(prune(), /genesis\.json/);
+    give("genesis.json", "population.json");
+    await assert.rejects(prune(), /bridge\.json/);
+    const syncing = await faultyNode(t, (method) => (method === "eth_syncing" ? { highestBlock: "0xffffff" } : undefined));
+    writeFileSync(join(dir, "bridge.json"), JSON.stringify({ ...config, ethereum: syncing }));
+    await assert.rejects(prune(), /still syncing/);
+    give("bridge.json");
+    assert.match(await prune(), /would delete/);
+  });
+
   /** A copy of the archive, which has no records until it is given some. @param {string} name */
   async function emptyCopy(name) {
     const [copy, folder] = [join(DIR, "..", name), folderOf(archive)];

@@ -48,12 +48,11 @@ impl Lease {
 }
 
 pub fn watch(dir: &ClusterDir, data_dir: &Path) -> Result<Receiver<Curfew>> {
-    let cluster = dir.cluster()?;
-    if !cluster.bridge && !super::config_file(dir).exists() {
+    if !super::is_declared(dir)? {
         return Ok(channel(Curfew::Off).1);
     }
     let deployment = Deployment::new(super::config(dir).context("this network has a bridge")?);
-    let (file, params) = (data_dir.join("curfew.json"), cluster.params.clone());
+    let (file, params) = (data_dir.join("curfew.json"), dir.cluster()?.params);
     let mut lease =
         files::read_json::<Lease>(&file).ok().filter(|it| it.version == VERSION).unwrap_or_default();
     let (sender, receiver) = channel(lease.curfew(unix_time()));

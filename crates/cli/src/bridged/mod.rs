@@ -159,18 +159,20 @@ pub fn backing(
     Ok(Backing::of(genesis, &cluster.params, is_test_network, imports))
 }
 
-fn in_genesis(dir: &ClusterDir) -> Option<GenesisAccount> {
-    dir.genesis()
-        .ok()?
-        .chain_alloc
-        .remove(&HOME)?
-        .remove(&BRIDGE)
-        .filter(|account| account.balance == RESERVE)
+fn in_genesis(dir: &ClusterDir) -> Result<Option<GenesisAccount>> {
+    let mut genesis =
+        dir.genesis().context("only the network's genesis shows which bridge it has, if any")?;
+    let account = genesis.chain_alloc.remove(&HOME).and_then(|mut accounts| accounts.remove(&BRIDGE));
+    Ok(account.filter(|account| account.balance == RESERVE))
 }
 
-/// Losing `bridge.json` alone does not hide one.
-pub fn has_bridge(dir: &ClusterDir) -> bool {
-    config_file(dir).exists() || in_genesis(dir).is_some()
+fn is_declared(dir: &ClusterDir) -> Result<bool> {
+    Ok(dir.cluster()?.bridge || config_file(dir).try_exists()?)
+}
+
+/// No missing file hides one. A config from before 0.6.0 does not say, so only genesis can show that there is none.
+pub fn has_bridge(dir: &ClusterDir) -> Result<bool> {
+    Ok(is_declared(dir)? || in_genesis(dir)?.is_some())
 }
 
 fn check_serves(deployment: &Deployment, bridge: &GenesisAccount) -> Result<()> {
@@ -182,12 +184,12 @@ fn check_serves(deployment: &Deployment, bridge: &GenesisAccount) -> Result<()> 
     Ok(())
 }
 
-/// The network's bridge, if it has one. Losing `bridge.json` alone does not hide it.
+/// The network's bridge, if it [has one](has_bridge).
 pub fn own_deployment(dir: &ClusterDir) -> Result<Option<Deployment>> {
-    let bridge = in_genesis(dir);
-    if bridge.is_none() && !config_file(dir).exists() {
+    if !has_bridge(dir)? {
         return Ok(None);
     }
+    let bridge = in_genesis(dir)?;
     let deployment = Deployment::new(config(dir)?);
     bridge.iter().try_for_each(|bridge| check_serves(&deployment, bridge))?;
     Ok(Some(deployment))

@@ -34,7 +34,7 @@ pub async fn run(Args { action: Action::Set { dir, changes } }: Args) -> Result<
     let bars_exits =
         changes.iter().any(|change| matches!(change, Change::BaseFee(fee) if u128::from(*fee) > highest));
     ensure!(
-        !(bars_exits && bridged::has_bridge(&dir)),
+        !(bars_exits && bridged::has_bridge(&dir)?),
         "nothing was changed: this network's base fee can be at most {highest} wei. Above that no exit of its bridge \
          can run, so anyone could freeze the portal"
     );

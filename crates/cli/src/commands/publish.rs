@@ -62,7 +62,7 @@ pub async fn run(Args { dir, to, keep_days, from, scratch }: Args) -> Result<()>
 
     create_destination(&to)?;
     let key = dir.publisher_key()?;
-    if crate::bridged::has_bridge(&dir) && operator.cluster.publisher != Some(key.address()) {
+    if crate::bridged::has_bridge(&dir)? && operator.cluster.publisher != Some(key.address()) {
         tracing::warn!(
             "attesters sign nothing while their gateway is silent, until their config.toml has publisher = \"{}\"",
             key.address()

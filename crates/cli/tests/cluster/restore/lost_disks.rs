@@ -134,7 +134,9 @@ fn a_running_nodes_data_is_left_alone_by_a_restore_from_another_directory() {
     let mut network = Network::up(&[]);
     network.go_on();
     let spare = tempfile::tempdir().unwrap();
-    copy(&network.path("config.toml"), spare.path());
+    for file in ["config.toml", "genesis.json", "population.json"] {
+        copy(&network.path(file), spare.path());
+    }
     std::os::unix::fs::symlink(network.path("archive"), spare.path().join("archive")).unwrap();
     for node in ["log-0", "chain-0"] {
         let data = network.path("data").join(node);
