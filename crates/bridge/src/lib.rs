@@ -29,6 +29,7 @@ mod rotation;
 mod rpc;
 mod send;
 mod turns;
+mod unserved;
 mod user;
 mod veto;
 mod watch;

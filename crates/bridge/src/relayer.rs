@@ -6,15 +6,14 @@ use crate::{
     BRIDGE, Deployment, Error, Key, Result,
     abi::{Bridge, Checkpoint, Portal, queue_digest},
     credits::Credits,
-    exit,
     quorum::{QUORUM, agree, ask},
+    unserved::Unserved,
 };
 use alloy_eips::BlockNumberOrTag::Latest;
-use alloy_primitives::{Address, B256, Bytes, TxHash, U256};
+use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_sol_types::SolValue;
 use flotilla_protocol::{Slot, TX_GAS_CAP};
-use serde_json::json;
-use std::{collections::BTreeSet, ops::Range, sync::mpsc, thread, time::Duration};
+use std::{collections::BTreeSet, ops::Range, thread, time::Duration};
 
 /// So many fit in one transaction, even if each uses all the gas that the bridge allows it.
 const BATCH: u64 = 6;
@@ -32,11 +31,9 @@ pub fn relay(deployment: &Deployment, key: &Key) -> ! {
             })
         });
         // No checkpoint waits for this, since there can be any number of exits.
-        let (exits_due, turns) = mpsc::sync_channel(1);
-        scope.spawn(move || {
-            turns.iter().for_each(|()| _ = did("send exits", relayer.send_exits().map(|()| true)))
-        });
-        repeat(|| did("post a checkpoint", relayer.checkpoint(|| _ = exits_due.try_send(()))))
+        let mut unserved = Unserved::default();
+        scope.spawn(move || repeat(|| did("send exits", unserved.send_all(deployment).map(|()| false))));
+        repeat(|| did("post a checkpoint", relayer.checkpoint()))
     })
 }
 
@@ -103,8 +100,8 @@ impl Relayer<'_> {
         Ok(is_due)
     }
 
-    /// All that uses the key's nonces on Ethereum. Calls `before` if a checkpoint is due.
-    pub fn checkpoint(&self, before: impl FnOnce()) -> Result<bool> {
+    /// All that uses the key's nonces on Ethereum.
+    pub fn checkpoint(&self) -> Result<bool> {
         let (deployment, head) = (self.deployment, self.deployment.ethereum.head()?);
         let last = deployment.portal_at(head, Portal::lastCheckpointCall {})?;
         if !deployment.portal_at(head, Portal::isPayableCall { number: last })? {
@@ -121,28 +118,11 @@ impl Relayer<'_> {
         if did("finish a rotation", self.finish_rotation(now)) {
             return Ok(true);
         }
-        before();
         let post = self.newest_attested()?;
         let slot = post.next.slot;
         deployment.send_to_portal(self.key, post)?;
         tracing::info!(slot, "posted a checkpoint");
         Ok(true)
-    }
-
-    fn send_exits(&self) -> Result<()> {
-        let (deployment, params) = (self.deployment, self.deployment.params()?);
-        let unserved = deployment.last_checkpoint()?.served..deployment.portal(Portal::queueLengthCall {})?;
-        for exit in
-            deployment.messages(unserved)?.into_iter().filter_map(|message| exit::parse(&params, message))
-        {
-            let chain = deployment.chain(exit.home);
-            let send = || chain.request::<TxHash>("eth_sendRawTransaction", json!([exit.raw]));
-            let signer = chain.account(exit.signer, Latest);
-            if let Err(error) = signer.and_then(|it| exit::can_run(&exit, it).then(send).transpose()) {
-                tracing::warn!(%error, transaction = %exit.hash, "cannot send an exit");
-            }
-        }
-        Ok(())
     }
 
     /// Attesters may lie about their slots, so once three have answered, it tries each answer, newest first.

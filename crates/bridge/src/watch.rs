@@ -62,7 +62,7 @@ impl Watch {
                 });
                 // The network has stopped taking payments, and a dead relayer must not void its last ones.
                 let post = || match deployment.is_near_freeze()? {
-                    true => Relayer { deployment, key }.checkpoint(|| ()).map(drop),
+                    true => Relayer { deployment, key }.checkpoint().map(drop),
                     false => Ok(()),
                 };
                 scope.spawn(move || repeat("post a checkpoint", post));

@@ -8,11 +8,11 @@ import { cpSync, mkdtempSync, readFileSync, writeFileSync } from "node:fs";
 import { createConnection } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
-import { keccak256, maxUint256, parseEther } from "viem";
+import { keccak256, maxUint256, pad, parseEther, slice } from "viem";
 import { call, declaring } from "../contracts.mjs";
 import { FAUCET, chainId, connect, eventually, httpUrl, reached, rpc } from "../support.mjs";
 import { reorg } from "../tools/operator.mjs";
-import { BINARY, COIN, DIR, Token, allDelivered, anvil, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, newKey, portal, without } from "./network.mjs";
+import { BINARY, COIN, DIR, Token, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, newKey, portal, without } from "./network.mjs";
 import { checkpoint, wait } from "./waits.mjs";
 
 /** @import { Hex, LocalAccount } from "viem" */
@@ -70,6 +70,27 @@ test("an exit runs if a second reorg gives back the funds that the first took", 
   const exit = await eventually(() => failedExit(2));
   assert.equal((await rpc(1, "eth_getTransactionReceipt", keccak256(exit))).status, "0x1");
   assert.ok(await isServed(exit));
+});
+
+test("an exit whose key has lacked the coin since its delivery is not owed, though it has it again", async (t) => {
+  const [{ account: user }, faucet] = [await newKey(), connect(1, FAUCET)];
+  await faucet.sendTransactionSync({ to: user.address, value: parseEther("1") });
+  const exit = await sign(user, { ...call(bridge, "withdraw", COIN, parseEther("0.9"), user.address), value: parseEther("0.9"), accessList: declaring(1) });
+  const censor = await faultyNode(t, (_, params) => assert.notEqual(params?.[0], exit), (path) => new URL(path, httpUrl(1)).href);
+  await without(["relayer"], async () => {}, ["--gateway", censor]);
+  t.after(() => without(["relayer"], async () => {}));
+  assert.ok(!(await isServed(exit)));
+  // No checkpoint is of a slot that ends without the coin.
+  await without(["relayer"], async () => {
+    const keyed = [{ address: /** @type {const} */ ("0x000000000000000000000000000000000000f10a"), storageKeys: [pad("0x07")] }];
+    const spentIn = await land(await sign(user, { to: FAUCET.address, value: parseEther("0.5"), accessList: keyed }));
+    await eventually(async () => (await sealed()) >= spentIn);
+    const { blockNumber } = await faucet.sendTransactionSync({ to: user.address, value: parseEther("0.5") });
+    for (const url of config.attesters) await eventually(async () => (await (await fetch(`${url}/slot`)).json()) >= blockNumber);
+    const { statement } = (await attested(`checkpoint/${blockNumber}`)) ?? assert.fail();
+    assert.equal(BigInt(slice(statement, 64, 96)), await portal.read("queueLength"));
+  }, ["--gateway", censor]);
+  await eventually(async () => (await checkpoint())[2] === (await portal.read("queueLength")));
 });
 
 test("an exit that could pay and has not run is owed until it is excused, and no copy undoes that", async (t) => {

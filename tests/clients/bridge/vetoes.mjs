@@ -8,10 +8,11 @@ import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { concat, keccak256, parseEther, toHex } from "viem";
-import { FAUCET, ask, eventually, rpc } from "../support.mjs";
+import { call, declaring } from "../contracts.mjs";
+import { FAUCET, ask, chainId, connect, eventually, rpc } from "../support.mjs";
 import { restart } from "../tools/operator.mjs";
 import { forge } from "./forge.mjs";
-import { ATTESTERS, BINARY, DIR, accountOf, allDelivered, anvil, bridge, config, deposit, ethereum, faultyNode, flotilla, listToken, newKey, ownerKey, portal, without } from "./network.mjs";
+import { ATTESTERS, BINARY, COIN, DIR, accountOf, allDelivered, anvil, bridge, config, deposit, ethereum, faultyNode, flotilla, listToken, newKey, ownerKey, portal, without } from "./network.mjs";
 import { checkpoint, pass, refusesPayments, takesPayments, wait } from "./waits.mjs";
 
 const DELAY = 3600;
@@ -44,6 +45,17 @@ test("attesters drop a true checkpoint of an old slot", () =>
 test("the relayer posts a true one instead", async () => {
   await pass(DELAY);
   await eventually(last);
+});
+
+test("a relayer sends an exit between turns, as soon as its key has the coin", async () => {
+  const [{ account, address }, before] = [await newKey(), await last()];
+  const terms = { chainId: chainId(1), nonce: 0, value: 1n, gas: 2_000_000n, maxFeePerGas: 10n ** 8n, accessList: declaring(1) };
+  const exit = await account.signTransaction({ ...call(bridge, "withdraw", COIN, 1n, address), ...terms });
+  await portal.write("exit", [exit]);
+  await allDelivered();
+  await connect(1, FAUCET).sendTransactionSync({ to: address, value: parseEther("1") });
+  await eventually(() => rpc(1, "eth_getTransactionReceipt", keccak256(exit)));
+  assert.equal(await last(), before);
 });
 
 test("two honest attesters drop a false checkpoint by themselves", () =>
