@@ -139,10 +139,14 @@ impl Attester {
     fn checkpoint(&self, progress: &mut Progress, slot: Slot) -> Result<Attestation> {
         let deployment = &self.deployment;
         self.backing.check(deployment)?;
-        if self.age(slot)? > RECENT_S {
-            return Err(Error::OldSlot(slot));
+        let head = deployment.ethereum.head()?;
+        match self.limit_after_drop(head)? {
+            Some(limit) if slot > limit => return Err(Error::Unshared(slot)),
+            Some(limit) if slot == limit => {}
+            _ if self.age(slot)? > RECENT_S => return Err(Error::OldSlot(slot)),
+            _ => {}
         }
-        let (mut checkpoint, head) = (self.checkpoint_of(slot)?, deployment.ethereum.head()?);
+        let mut checkpoint = self.checkpoint_of(slot)?;
         let delivered = checkpoint.delivered;
         if checkpoint.queue_hash != deployment.queue_hash(head, delivered)? {
             return Err(Error::OtherQueue);

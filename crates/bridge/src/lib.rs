@@ -110,6 +110,8 @@ pub enum Error {
     NoMessage(u64),
     #[error("slot {0} is too old for a checkpoint")]
     OldSlot(Slot),
+    #[error("the last checkpoint was dropped, and two attesters lack slot {0}, so they would veto it too")]
+    Unshared(Slot),
     #[error("no checkpoint that has waited out its delay has withdrawal {0}")]
     NotPayable(u64),
     #[error("the account cannot pay for a forced withdrawal, which needs {0} wei on its chain")]

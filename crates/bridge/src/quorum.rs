@@ -7,7 +7,13 @@ use crate::{
 use alloy_primitives::{Address, B256, Bytes, Signature};
 use flotilla_protocol::recover_signer;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{collections::BTreeMap, sync::mpsc, thread};
+use std::{
+    collections::BTreeMap,
+    iter,
+    sync::mpsc,
+    thread,
+    time::{Duration, Instant},
+};
 
 pub const ATTESTERS: usize = 5;
 pub const QUORUM: usize = 3;
@@ -46,6 +52,13 @@ pub fn ask<T: DeserializeOwned + Send + 'static>(
         thread::spawn(move || _ = sender.send(get().map_err(|error| format!("attester {number}: {error}"))));
     }
     replies
+}
+
+/// The replies that come in time. Those that follow stay in the channel.
+pub fn prompt<T>(replies: &mpsc::Receiver<Result<T, String>>, patience: Duration) -> impl Iterator<Item = T> {
+    let until = Instant::now() + patience;
+    iter::from_fn(move || replies.recv_timeout(until.saturating_duration_since(Instant::now())).ok())
+        .flatten()
 }
 
 /// The first statement that three attesters have signed, with their signatures in the order of their addresses.

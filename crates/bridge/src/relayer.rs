@@ -6,14 +6,15 @@ use crate::{
     BRIDGE, Deployment, Error, Key, Result,
     abi::{Bridge, Checkpoint, Portal, queue_digest},
     credits::Credits,
-    quorum::{QUORUM, agree, ask},
+    quorum::{QUORUM, agree, ask, prompt},
     unserved::Unserved,
+    veto::{ROLL_CALL, common_slot},
 };
 use alloy_eips::BlockNumberOrTag::Latest;
-use alloy_primitives::{Address, B256, Bytes, U256};
+use alloy_primitives::{Address, B256, Bytes};
 use alloy_sol_types::SolValue;
 use flotilla_protocol::{Slot, TX_GAS_CAP};
-use std::{collections::BTreeSet, ops::Range, thread, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, ops::Range, thread, time::Duration};
 
 /// So many fit in one transaction, even if each uses all the gas that the bridge allows it.
 const BATCH: u64 = 6;
@@ -107,12 +108,11 @@ impl Relayer<'_> {
         if !deployment.portal_at(head, Portal::isPayableCall { number: last })? {
             return Ok(did("carry vetoes", deployment.carry_vetoes(self.key).map(|()| false)));
         }
-        // One that was dropped leaves its time under the next number, and has used up its turn.
-        let (now, dropped_at) = (
-            head.timestamp.to(),
-            deployment.portal_at(head, Portal::postedAtCall { number: last + U256::ONE })?,
-        );
-        if dropped_at > 0 && now < dropped_at + deployment.portal_at(head, Portal::delayCall {})? {
+        // One that was dropped has used up its turn.
+        let now = head.timestamp.to();
+        if let Some(dropped_at) = deployment.dropped_at(head)?
+            && now < dropped_at + deployment.portal_at(head, Portal::delayCall {})?
+        {
             return Ok(false);
         }
         if did("finish a rotation", self.finish_rotation(now)) {
@@ -125,28 +125,27 @@ impl Relayer<'_> {
         Ok(true)
     }
 
-    /// Attesters may lie about their slots, so once three have answered, it tries each answer, newest first.
+    /// It first tries the slot that no two would veto. Attesters may lie about their slots or be slow, so it then tries
+    /// each other answer, newest first.
     fn newest_attested(&self) -> Result<Portal::postCall> {
         let (id, round) = (self.deployment.id()?, self.deployment.portal(Portal::roundCall {})?);
         let digest = |statement: &[u8]| Some(Checkpoint::abi_decode(statement).ok()?.digest(id, round));
-        let (last, mut untried) = (self.deployment.last_checkpoint()?.slot, BTreeSet::new());
+        let last = self.deployment.last_checkpoint()?.slot;
+        let replies = ask::<Slot>(&self.deployment.config.attesters, "slot");
+        let mut slots = Vec::from_iter(prompt(&replies, ROLL_CALL));
+        slots.sort_unstable_by_key(|slot| Reverse(*slot));
+        let common = common_slot(slots.clone());
         let mut failure = Error::NoQuorum(format!("too few have a slot after {last}"));
-        for (count, slot) in
-            (1..).zip(ask::<Slot>(&self.deployment.config.attesters, "slot").into_iter().flatten())
-        {
-            untried.extend((slot > last).then_some(slot));
-            while count >= QUORUM
-                && let Some(slot) = untried.pop_last()
-            {
-                match self.attested(&format!("checkpoint/{slot}"), digest, |signer| {
-                    self.deployment.is_attester(signer)
-                }) {
-                    Ok((statement, signatures)) => {
-                        let next = Checkpoint::abi_decode(&statement).expect("it has a digest");
-                        return Ok(Portal::postCall { next, signatures });
-                    }
-                    Err(error) => failure = error,
+        let mut tried = BTreeSet::new();
+        let answers = common.into_iter().chain(slots).chain(replies.iter().flatten());
+        for slot in answers.filter(|slot| *slot > last && tried.insert(*slot)) {
+            let is_attester = |signer| self.deployment.is_attester(signer);
+            match self.attested(&format!("checkpoint/{slot}"), digest, is_attester) {
+                Ok((statement, signatures)) => {
+                    let next = Checkpoint::abi_decode(&statement).expect("it has a digest");
+                    return Ok(Portal::postCall { next, signatures });
                 }
+                Err(error) => failure = error,
             }
         }
         Err(failure)

@@ -12,7 +12,8 @@ import { call, declaring } from "../contracts.mjs";
 import { FAUCET, ask, chainId, connect, eventually, rpc } from "../support.mjs";
 import { restart } from "../tools/operator.mjs";
 import { forge } from "./forge.mjs";
-import { ATTESTERS, BINARY, COIN, DIR, accountOf, allDelivered, anvil, bridge, config, deposit, ethereum, faultyNode, flotilla, listToken, newKey, ownerKey, portal, without } from "./network.mjs";
+import { ATTESTERS, BINARY, COIN, DIR, accountOf, allDelivered, anvil, attested, bridge, config, deposit, ethereum, faultyNode, flotilla, listToken, newKey, ownerKey, portal, without } from "./network.mjs";
+import { answers } from "./spares.mjs";
 import { checkpoint, pass, refusesPayments, takesPayments, wait } from "./waits.mjs";
 
 const DELAY = 3600;
@@ -115,6 +116,31 @@ test("attesters that have lost their gateway sign and confirm a checkpoint with 
   await sleep(4000);
   assert.deepEqual(await ethereum.getContractEvents({ address: portal.address, abi: portal.abi, eventName: "Vetoed", fromBlock }), []);
   await without(ATTESTERS, async () => {});
+});
+
+test("with two attesters stuck behind, the relayer posts a slot that they have, and after a drop nobody can post a later one", async (t) => {
+  /** @param {number} number @returns {Promise<number>} */
+  const slotOf = async (number) => Number(await answers(`${config.attesters[number]}/slot`, /^\d+$/));
+  const before = await last();
+  let common = 0;
+  await without(["relayer"], async () => {
+    const [posted] = await checkpoint();
+    for (const number of [3, 4]) await eventually(async () => (await slotOf(number)) > posted);
+    await without(ATTESTERS.slice(3), async () => {}, ["--gateway", await faultyNode(t, () => assert.fail())]);
+    common = Math.max(await slotOf(3), await slotOf(4));
+    await eventually(() => attested(`checkpoint/${common + 1}`));
+    await pass(DELAY);
+  });
+  await eventually(async () => (await last()) > before);
+  assert.equal((await checkpoint())[0], BigInt(common));
+  await without(["relayer"], async () => {
+    for (const name of ["pause", "unpause"]) await portal.write(name, []);
+    await answers(`${config.attesters[0]}/checkpoint/${common + 1}`, /two attesters lack/);
+    assert.ok(await attested(`checkpoint/${common}`));
+    await without(ATTESTERS.slice(3), async () => {});
+    await pass(DELAY);
+  });
+  await eventually(async () => (await last()) > before);
 });
 
 test("two attesters that object drop a true checkpoint", async () => {
