@@ -165,6 +165,8 @@ pub enum Error {
     Unwatched(Slot),
     #[error("this attester has not verified the archive's records after slot {0}, and may yet sign them")]
     Unverified(Slot),
+    #[error("this attester has a proof that it can check only once it has verified slot {0}")]
+    Unproved(Slot),
     #[error("the gateway's proof does not lead to this attester's root")]
     FalseProof,
     #[error("cannot start from the last checkpoint: {0}")]

@@ -6,7 +6,8 @@ import { cpSync, existsSync, readFileSync, readdirSync, renameSync, rmSync, writ
 import { join } from "node:path";
 import { test } from "node:test";
 import { maxUint256 } from "viem";
-import { FAUCET, GATEWAY, eventually, rpc } from "../support.mjs";
+import { call, declaring } from "../contracts.mjs";
+import { FAUCET, GATEWAY, chainId, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
 import { ATTESTERS, COIN, DIR, Token, allDelivered, anvil, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, kill, listToken, newKey, portal } from "./network.mjs";
 import { another, answers, get } from "./spares.mjs";
@@ -121,6 +122,49 @@ export function testUnarchived({ token, archive, exports }) {
     assert.equal(await get(`${url}/slot`), "8");
     give(2);
     await answers(`${url}/slot`, /^12$/);
+  });
+
+  test("an attester that is far behind its gateway, or has none, still judges an exit whose key no slot has touched", async (t) => {
+    // It proves only its newest final slots, and no attester has those yet: their copy of the archive lags.
+    let [isGone, provedAt] = [false, 0];
+    const { copy, place, give } = await emptyCopy("lagging");
+    let copied = 0;
+    const gateway = await faultyNode(t, (method, params) => {
+      if (method !== "flotilla_getProof") return;
+      assert.ok(!isGone && Number(params[2]) > copied);
+      provedAt = Number(params[2]);
+    }, (path) => new URL(path, GATEWAY).href);
+    /** @param {number} slot */
+    async function copyThrough(slot) {
+      await eventually(() => existsSync(place(slot, archive)));
+      while (copied < slot) give(++copied);
+    }
+    await copyThrough(await newestSigned());
+    const url = await another(t, "lagged", "--exports", `file://${exports}`, "--archive", `file://${copy}`, "--gateway", gateway);
+    /** Posts one, and gives a slot that has it. @param {() => Promise<unknown>} untilSeen */
+    async function postExit(untilSeen) {
+      await answers(`${url}/slot`, new RegExp(`^${copied}$`));
+      const { account, address } = await newKey();
+      const terms = { chainId: chainId(1), nonce: 0, value: 1n, gas: 2_000_000n, maxFeePerGas: 10n ** 8n, accessList: declaring(1) };
+      await portal.write("exit", [await account.signTransaction({ ...call(bridge, "withdraw", COIN, 1n, address), ...terms })]);
+      await allDelivered();
+      await untilSeen();
+      return (await rpc(1, "flotilla_getStatus")).openSlot;
+    }
+    /** @param {number} slot */
+    async function signsTheSame(slot) {
+      await copyThrough(slot);
+      const [own, others] = await Promise.all([url, config.attesters[0]].map((url) => answers(`${url}/checkpoint/${slot}`, /statement/)));
+      assert.equal(JSON.parse(own).statement, JSON.parse(others).statement);
+    }
+    const slot = await postExit(() => eventually(() => provedAt));
+    isGone = true;
+    // Without its first record, the copy can give no proof either.
+    const first = readFileSync(place(1));
+    rmSync(place(1));
+    await signsTheSame(slot);
+    writeFileSync(place(1), first);
+    await signsTheSame(await postExit(aWhile));
   });
 
   test("losing every disk while the archive is behind leaves a network that can be restored, and users who can leave", async () => {

@@ -1,10 +1,11 @@
 //! An attester's history from exports, with none of the network's state.
 //!
 //! It watches a few keys: the bridge's storage, and the accounts that have signed exits. The first slot that touches one
-//! shows what it has held since its watch began. If none does, a proof from anyone shows the same.
+//! shows what it has held since its watch began. If none does, a [proof](proofs) from anyone shows the same.
 
 mod custody;
 mod notes;
+mod proofs;
 
 pub use custody::Custody;
 
@@ -12,7 +13,6 @@ use crate::{
     BRIDGE, Deployment, Error, HOME, Result,
     contract::Contract,
     deployment::connect,
-    escape::{proved_with, witnesses_from},
     exit,
     history::{Failure, History, Sealed},
     watch::repeat,
@@ -21,12 +21,11 @@ use alloy_eips::BlockNumberOrTag::Finalized;
 use alloy_primitives::{Address, Bytes};
 use flotilla_exports::{Feed, Published, Tip, Touched, Verified};
 use flotilla_protocol::{
-    Account, Chain, Key, MAX_SHARD_BITS, Params, RecordHash, Shard, Slot, Transaction, Value,
-    genesis::Genesis,
+    Account, Chain, Key, Params, RecordHash, Slot, Transaction, Value, genesis::Genesis,
 };
-use flotilla_trie::combine;
 use notes::{Notes, Standing, Watched};
 use parking_lot::Mutex;
+use proofs::{Held, Proofs};
 use std::{collections::BTreeSet, convert::Infallible, path::Path, sync::Arc, thread, time::Duration};
 
 /// A wrong export stays until someone replaces it.
@@ -43,6 +42,7 @@ pub struct Audit {
     tip: Mutex<Tip>,
     watches: Mutex<Watches>,
     standing: Mutex<Standing>,
+    proofs: Mutex<Proofs>,
 }
 
 /// Whose word shows that a record is final. A bucket's does not, since whoever can write to it can make a valid fork.
@@ -103,7 +103,18 @@ impl Audit {
         let standing = Mutex::new(notes.standing()?);
         let watches = Mutex::new(Watches { accounts: notes.watched()?.into(), begun: tip.slot() });
         let tip = Mutex::new(tip);
-        Ok(Self { notes, params, contract, witnesses, custody, first, tip, watches, standing })
+        Ok(Self {
+            notes,
+            params,
+            contract,
+            witnesses,
+            custody,
+            first,
+            tip,
+            watches,
+            standing,
+            proofs: Mutex::default(),
+        })
     }
 
     /// Blocks until the store fails, or an export that it needs is gone for good.
@@ -116,6 +127,8 @@ impl Audit {
             audit.custody.check_if_due(&audit.notes, &tip)
         };
         thread::spawn(move || repeat("make the state from the archive", check));
+        let audit = self.clone();
+        thread::spawn(move || repeat("prove a key from the archive", || audit.prove_from_archive()));
         loop {
             let slot = self.tip.lock().slot() + 1;
             match self.add(&feed.wait_for(slot)?) {
@@ -234,20 +247,15 @@ impl Audit {
     }
 
     /// A watched key at the end of a verified slot.
-    fn value(&self, chain: Chain, key: Key, slot: Slot) -> Result<Value> {
+    fn value(&self, chain: Chain, key: Key, slot: Slot) -> Result<Held> {
         // In this order, a key that has nothing noted has been watched, and not touched, up to this tip.
         let tip = self.tip.lock().clone();
         let since = self.since(&self.watches.lock().accounts, chain, key).filter(|since| *since <= slot);
         let since = since.ok_or(Error::Unwatched(self.number(slot)))?;
-        if let Some(value) = self.noted(chain, &key, since, slot)? {
-            return Ok(value);
+        match self.noted(chain, &key, since, slot)? {
+            Some(value) => Ok(Held::Proved(value)),
+            None => self.prove(chain, key, since, &tip),
         }
-        let witnesses =
-            witnesses_from(&connect(&self.witnesses.gateway, chain), self.number(tip.slot()), key)?;
-        let value = proven(chain, &witnesses, key, &tip).ok_or(Error::FalseProof)?;
-        let mut batch = self.notes.batch();
-        batch.value(chain, &key, since, &value);
-        batch.commit().map(|()| value)
     }
 
     /// Watches these accounts and no others.
@@ -259,17 +267,6 @@ impl Audit {
         *accounts = Arc::new(keys.iter().map(|key| (*key, *accounts.get(key).unwrap_or(begun))).collect());
         Ok(accounts.clone())
     }
-}
-
-/// A key's value after the tip, if these witnesses prove it.
-fn proven(chain: Chain, witnesses: &[Bytes], key: Key, tip: &Tip) -> Option<Value> {
-    let (bits, accesses) =
-        ((0..=MAX_SHARD_BITS).find(|bits| 1 << bits == witnesses.len())?, proved_with(key));
-    let verify = |(shard, witness): (Shard, &Bytes)| flotilla_trie::verify(shard, witness, &accesses).ok();
-    let shards: Vec<_> = Shard::all(chain, bits).zip(witnesses).map(verify).collect::<Option<_>>()?;
-    let root = combine(&Vec::from_iter(shards.iter().map(|shard| shard.before)));
-    let (_, value) = shards.into_iter().flat_map(|shard| shard.old).find(|(other, _)| *other == key)?;
-    (root == tip.roots[chain.index()]).then_some(value)
 }
 
 impl History for Audit {
@@ -295,11 +292,21 @@ impl History for Audit {
 
     fn call(&self, input: Bytes, number: Slot) -> Result<Bytes> {
         let slot = self.released(number)?;
-        self.contract.call(input, |place| Ok(self.value(HOME, Key::Storage(BRIDGE, place), slot)?.as_word()))
+        // It goes on with a claim, so that all the proofs that it needs are awaited together.
+        let mut awaited = None;
+        let output =
+            self.contract.call(input, |place| match self.value(HOME, Key::Storage(BRIDGE, place), slot)? {
+                Held::Proved(value) => Ok(value.as_word()),
+                Held::Claimed(value, until) => {
+                    awaited = awaited.max(Some(until));
+                    Ok(value.as_word())
+                }
+            });
+        awaited.map_or(output, |until| Err(Error::Unproved(until)))
     }
 
     fn signer(&self, exit: &Transaction, number: Slot) -> Result<Account> {
-        Ok(self.value(exit.home, Key::Account(exit.signer), self.released(number)?)?.as_account())
+        Ok(self.value(exit.home, Key::Account(exit.signer), self.released(number)?)?.proved()?.as_account())
     }
 
     fn failure(&self, exit: &Transaction, number: Slot) -> Result<Option<Failure>> {
@@ -321,10 +328,11 @@ impl History for Audit {
             BTreeSet::from_iter(signers.into_iter().map(|(chain, signer)| (chain, Key::Account(signer))));
         let watched = self.watch(&keys)?;
         let tip = self.tip.lock().slot();
+        let mut is_ready = watched.values().all(|since| *since <= tip);
         for (&(chain, key), &since) in watched.iter().filter(|(_, since)| **since <= tip) {
-            self.value(chain, key, since)?;
+            is_ready &= self.value(chain, key, since)?.proved().is_ok();
         }
-        Ok(watched.values().all(|since| *since <= tip))
+        Ok(is_ready)
     }
 
     fn is_disputed(&self) -> bool {

@@ -124,6 +124,20 @@ impl Past {
         self.or_exported(slot, self.runtime.block_on(patiently(|| self.archive.info(slot))), info_of)
     }
 
+    /// Each chain's after a slot, which may be genesis. They may be of any history.
+    pub fn roots(&self, slot: Slot) -> Result<Option<Arc<[ChainRoots]>>> {
+        if slot > 0 {
+            return Ok(self.info(slot)?.roots);
+        }
+        let roots = genesis_roots(&*self.genesis()?, &self.params, &self.scratch)?;
+        Ok(Some(
+            roots
+                .into_iter()
+                .map(|root| ChainRoots { before: root, after: root, shards: Vec::new() })
+                .collect(),
+        ))
+    }
+
     fn or_exported<T>(&self, slot: Slot, archived: Result<T>, take: impl FnOnce(Export) -> T) -> Result<T> {
         let (Err(Error::Store(cause)), Some(exports)) = (&archived, &self.exports) else { return archived };
         if !cause.is_loss() {
