@@ -33,7 +33,7 @@ impl Archived {
         let slot = self.slot_of(checkpoint);
         let is_posted =
             |roots: &Arc<[ChainRoots]>| keccak256(after(roots).concat()) == checkpoint.state_roots;
-        self.past.info(slot)?.roots.filter(is_posted).ok_or_else(|| self.other_history(slot))
+        self.past.roots(slot)?.filter(is_posted).ok_or_else(|| self.other_history(slot))
     }
 
     pub(crate) fn state_roots(&self, checkpoint: &Checkpoint) -> Result<Vec<B256>> {

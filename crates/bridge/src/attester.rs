@@ -139,6 +139,10 @@ impl Attester {
     fn checkpoint(&self, progress: &mut Progress, slot: Slot) -> Result<Attestation> {
         let deployment = &self.deployment;
         self.backing.check(deployment)?;
+        // The portal takes any number above 0, and would then refund no genesis coin.
+        if slot <= self.params.first_block.number(0) {
+            return Err(Error::OldSlot(slot));
+        }
         let head = deployment.ethereum.head()?;
         match self.limit_after_drop(head)? {
             Some(limit) if slot > limit => return Err(Error::Unshared(slot)),

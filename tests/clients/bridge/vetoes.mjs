@@ -13,7 +13,7 @@ import { FAUCET, ask, chainId, connect, eventually, rpc } from "../support.mjs";
 import { restart } from "../tools/operator.mjs";
 import { forge } from "./forge.mjs";
 import { ATTESTERS, BINARY, COIN, DIR, accountOf, allDelivered, anvil, attested, bridge, config, deposit, ethereum, faultyNode, flotilla, listToken, newKey, ownerKey, portal, without } from "./network.mjs";
-import { answers } from "./spares.mjs";
+import { another, answers, get, sparePort } from "./spares.mjs";
 import { checkpoint, pass, refusesPayments, takesPayments, wait } from "./waits.mjs";
 
 const DELAY = 3600;
@@ -42,6 +42,12 @@ test("attesters drop a true checkpoint of an old slot", () =>
     await (await forged({ slot: FIRST_BLOCK, recordHash, stateRoots, queueHash: await portal.read("id") }))();
     assert.ok(ATTESTERS.some((name) => readFileSync(`${DIR}/logs/${name}.log`, "utf8").includes("its slot is old")));
   }));
+
+test("an attester that has verified no slot signs no checkpoint", async (t) => {
+  const url = await another(t, "unfed", "--follower-port", `${sparePort()}`, "--gateway", await faultyNode(t, () => assert.fail()));
+  await answers(`${url}/queue/0`, /signature/);
+  assert.match(await get(`${url}/checkpoint/${FIRST_BLOCK}`), /too old/);
+});
 
 test("the relayer posts a true one instead", async () => {
   await pass(DELAY);

@@ -204,6 +204,15 @@ fn a_snapshot_needs_neither_genesis_nor_earlier_records_and_a_bad_one_is_passed_
 }
 
 #[test]
+fn genesis_has_roots_and_proofs_without_a_record() {
+    let world = World::new(11, 30, 1_000);
+    let (roots, state) = (world.past.roots(0).unwrap().unwrap(), &world.states[0]);
+    assert_eq!(roots[0].after, state.root());
+    let proof = world.past.prove(CHAIN, 0, &roots[0], key(1)).unwrap();
+    assert_eq!(proof, [state.witness(WHOLE, &Accesses::reading(&[key(1)]))]);
+}
+
+#[test]
 fn a_state_that_lacks_its_root_gives_no_witness() {
     let mut world = World::new(10, 300, 1_000);
     let ends = RootPair { before: world.roots(4, 0).after, after: B256::repeat_byte(1) };
