@@ -1,10 +1,11 @@
 //! One portal and its network: deploying it, and reading both sides.
 
 use crate::{
-    Archived, BRIDGE, Config, Error, HOME, Key, Network, Node, Result, Version,
+    Archived, BRIDGE, Config, Error, HOME, Key, Network, Node, Outbox, Result, Version,
     abi::{Bridge, Checkpoint, Portal, declaration},
     head::Header,
     rpc::{Receipt, calling},
+    send::Until,
 };
 use alloy_consensus::TxEip1559;
 use alloy_eips::BlockNumberOrTag;
@@ -41,7 +42,7 @@ pub fn deploy<T, E: From<Error>>(
         Portal::constructorCall { owner, attesters, chains, delay: U256::from(delay_s), daily_cap, trustee };
     let input = [&portal_code[..], &arguments.abi_encode()].concat().into();
     let creation = TxEip1559 { to: TxKind::Create, value: genesis_coin, input, ..TxEip1559::default() };
-    ethereum.send_then(key, creation, |receipt| {
+    ethereum.send_then(Until::Mined, key, creation, |receipt| {
         let portal = receipt.contract_address.ok_or(Error::Reverted(receipt.transaction_hash))?;
         let arguments = Bridge::constructorCall { ethereum_chain_id, portal, attesters };
         record(portal, [&bridge_code[..], &arguments.abi_encode()].concat().into())
@@ -75,7 +76,7 @@ impl Deployment {
 
     /// For a user's transactions, which must not be made twice. See [`Node::with_outbox`].
     pub fn with_outbox(self, outbox: PathBuf) -> Self {
-        Self { ethereum: self.ethereum.with_outbox(Some(outbox)), ..self }
+        Self { ethereum: self.ethereum.with_outbox(Some(Outbox::new(outbox))), ..self }
     }
 
     /// For an attester, which must outlast its node's logs.

@@ -5,9 +5,6 @@ use alloy_consensus::TxEip1559;
 /// By default geth refuses a transaction that offers more for all its gas.
 const FEE_CAP: u128 = 1_000_000_000_000_000_000;
 
-/// How much a command may add to its fee, so that its bytes differ from those of every other command.
-pub(crate) const MOST_SALT: u128 = 1 << 20;
-
 /// What a node suggests.
 #[derive(Clone, Copy)]
 pub(crate) struct Market {
@@ -27,8 +24,7 @@ pub(crate) enum Wait {
 
 impl Market {
     pub fn offer(self, tx: TxEip1559) -> TxEip1559 {
-        // It leaves room for a salt.
-        let capped = (FEE_CAP / u128::from(tx.gas_limit.max(1))).saturating_sub(MOST_SALT);
+        let capped = FEE_CAP / u128::from(tx.gas_limit.max(1));
         let max_fee_per_gas =
             self.price.saturating_mul(3).min(capped).max(self.price).max(tx.max_fee_per_gas);
         let max_priority_fee_per_gas = self.tip.max(tx.max_priority_fee_per_gas).min(max_fee_per_gas);
@@ -38,8 +34,7 @@ impl Market {
     /// A version for a transaction that no pool holds, if the market has fallen far since it was signed.
     pub fn underbid(self, tx: &TxEip1559) -> Option<TxEip1559> {
         let fresh = self.offer(TxEip1559 { max_fee_per_gas: 0, max_priority_fee_per_gas: 0, ..tx.clone() });
-        (fresh.max_fee_per_gas.saturating_add(MOST_SALT) < tx.max_fee_per_gas - tx.max_fee_per_gas / 4)
-            .then_some(fresh)
+        (fresh.max_fee_per_gas < tx.max_fee_per_gas - tx.max_fee_per_gas / 4).then_some(fresh)
     }
 
     /// A version that replaces this one, if its fees are what holds it up. Waiting alone raises nothing.
@@ -91,7 +86,7 @@ mod tests {
     fn a_large_transaction_stays_under_the_cap_while_the_price_allows() {
         let (large, gwei) = (TxEip1559 { gas_limit: 8_000_000, ..TxEip1559::default() }, 1_000_000_000);
         let fee = |price| Market { price: price * gwei, tip: gwei }.offer(large.clone()).max_fee_per_gas;
-        assert_eq!([fee(10), fee(100) + MOST_SALT, fee(200)], [30 * gwei, 125 * gwei, 200 * gwei]);
+        assert_eq!([fee(10), fee(100), fee(200)], [30 * gwei, 125 * gwei, 200 * gwei]);
     }
 
     #[test]

@@ -4,7 +4,8 @@ use crate::{
     Deployment, Error, Key, Result, Transfer,
     abi::Portal,
     exit::{self, Form, withdrawCall},
-    rpc::calling,
+    rpc::{Receipt, calling},
+    send::Until,
 };
 use alloy_consensus::{Signed, TxEip1559};
 use alloy_eips::{
@@ -14,7 +15,7 @@ use alloy_eips::{
 use alloy_primitives::{Address, Bytes, TxHash, U256, keccak256};
 use alloy_sol_types::{SolCall, SolValue};
 use flotilla_protocol::{Chain, Params, Transaction};
-use serde_json::{Value, json};
+use serde_json::json;
 use std::{ops::Range, thread, time::Duration};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -22,8 +23,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 enum Fate {
     CanRun,
     HasRun,
-    /// Another transaction has its nonce for good.
-    Displaced,
+    /// A reorg may still mend that.
+    IsFailing,
+    /// For good.
+    Failed(Error),
 }
 
 fn posted_by(input: &[u8]) -> Option<Signed<TxEip1559>> {
@@ -37,7 +40,8 @@ pub(crate) fn purpose(input: &Bytes) -> Bytes {
 }
 
 impl Deployment {
-    /// Posts a withdrawal to the portal as an exit, and gives its hash. It fails if something else takes its nonce or coin.
+    /// Posts a withdrawal to the portal as an exit, and gives its hash. It fails if that reverts, or if something else
+    /// takes its nonce or coin.
     pub fn force_withdrawal(&self, key: &Key, params: &Params, transfer: Transfer) -> Result<TxHash> {
         let (Transfer { chain, token, amount, to }, signer) = (transfer, key.address());
         // The account is read last, so an earlier exit is either among these or has changed its nonce.
@@ -54,7 +58,7 @@ impl Deployment {
         let call = withdrawCall { token, amount: U256::from(amount), to };
         let unsigned = Form::of(params).withdrawal(chain, account.nonce, &call);
         let cost = exit::cost(&unsigned);
-        let transaction = key.sign_transaction(unsigned);
+        let transaction = key.sign_transaction(unsigned.clone());
         let fresh = keccak256(&transaction);
         let post = calling(self.config.portal, &Portal::exitCall { transaction });
         let post = match self.ethereum.saved(key, &post)? {
@@ -64,24 +68,26 @@ impl Deployment {
             None if !self.chain(chain).has_not_executed_by(fresh, checkpoint.slot)? => {
                 return Err(Error::StaleNonce(fresh));
             }
-            None => rival(unserved.clone())?.map_or(Ok(post), Err)?,
+            None => {
+                rival(unserved.clone())?.map_or(Ok(()), Err)?;
+                // One that a checkpoint owes counts as a success, though it has not run.
+                self.chain(chain).refuse_revert(signer, &unsigned)?;
+                post
+            }
         };
         let posted = posted_by(&post.input).expect("it has a new post's purpose");
         let hash = *posted.hash();
         // It stays in the outbox until there is a verdict, so that a rerun after a failed read posts no second exit.
-        self.ethereum.send_then(key, post, |receipt| -> Result<_> {
+        self.ethereum.send_then(Until::Finalized, key, post, |receipt| -> Result<_> {
             let enqueued = receipt.events::<Portal::Enqueued>(self.config.portal).next();
             let index = enqueued.ok_or(Error::NoEffect(receipt.transaction_hash))?.index.saturating_to();
-            // Another command may have posted one meanwhile.
-            if let Some(earlier) = rival(unserved.end..index)? {
-                return Ok(Err(earlier));
-            }
-            let is_due = self.await_verdict(chain, signer, &posted, index)?;
-            Ok(if is_due { Ok(hash) } else { Err(Error::Displaced(hash)) })
+            // Another command may have posted one meanwhile. Either may be the one that runs.
+            rival(unserved.end..index)?.map_or(Ok(()), Err)?;
+            Ok(self.await_verdict(chain, signer, &posted, index)?.map_or(Ok(hash), Err))
         })?
     }
 
-    /// True once the exit has run, or a checkpoint owes it.
+    /// Ends once the exit has run, or a checkpoint owes it. Gives why, if it can never pay.
     ///
     /// That it can run now is no verdict: the node may not show what has taken its nonce, and a checkpoint that passes
     /// it over may be signed already.
@@ -91,14 +97,14 @@ impl Deployment {
         signer: Address,
         exit: &Signed<TxEip1559>,
         index: u64,
-    ) -> Result<bool> {
+    ) -> Result<Option<Error>> {
         let (hash, mut has_told) = (*exit.hash(), false);
         loop {
             let (is_frozen, checkpoint) = (self.portal(Portal::isFrozenCall {})?, self.last_checkpoint()?);
             let is_behind = self.chain(chain).number("eth_blockNumber", json!([]))? < checkpoint.slot;
             match self.fate(chain, signer, exit)? {
-                Fate::HasRun => return Ok(true),
-                Fate::Displaced => return Ok(false),
+                Fate::HasRun => return Ok(None),
+                Fate::Failed(failure) => return Ok(Some(failure)),
                 Fate::CanRun if is_behind => {
                     let cause =
                         "it is posted, but the node is behind the last checkpoint. Name another gateway";
@@ -107,9 +113,9 @@ impl Deployment {
                 Fate::CanRun if checkpoint.served > index => return Err(Error::PassedOver(hash)),
                 Fate::CanRun if is_frozen => return Err(Error::FrozenFirst(hash)),
                 Fate::CanRun if checkpoint.served == index && checkpoint.delivered > index => {
-                    return Ok(true);
+                    return Ok(None);
                 }
-                Fate::CanRun => {}
+                Fate::CanRun | Fate::IsFailing => {}
             }
             if !std::mem::replace(&mut has_told, true) {
                 tracing::warn!(transaction = %hash, "the exit is posted; waiting until it runs, or a checkpoint owes it");
@@ -124,10 +130,16 @@ impl Deployment {
         let account = node.account(signer, Latest)?;
         if account.nonce == nonce && account.balance >= exit::cost(exit) {
             Ok(Fate::CanRun)
-        } else if !node.request::<Value>("eth_getTransactionReceipt", json!([hash]))?.is_null() {
-            Ok(Fate::HasRun)
+        } else if let Some(receipt) =
+            node.request::<Option<Receipt>>("eth_getTransactionReceipt", json!([hash]))?
+        {
+            Ok(match receipt.status.is_zero() {
+                false => Fate::HasRun,
+                true if node.has_finalized(&receipt)? => Fate::Failed(Error::Reverted(hash)),
+                true => Fate::IsFailing,
+            })
         } else if node.nonce(signer, Finalized)? > nonce && node.has_not_executed(hash)? {
-            Ok(Fate::Displaced)
+            Ok(Fate::Failed(Error::Displaced(hash)))
         } else {
             let cause = "it is posted, but lacks its nonce or its coin for now. Run the same command again, with a gateway";
             Err(Error::UnknownOutcome(hash, cause.into()))

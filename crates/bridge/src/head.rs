@@ -1,6 +1,9 @@
 //! Which of Ethereum's blocks to read at. A node may be behind, and each request may reach another node.
 
-use crate::{Error, Node, Result, rpc::retrying};
+use crate::{
+    Error, Node, Result,
+    rpc::{Receipt, retrying},
+};
 use alloy_eips::BlockNumberOrTag::{self, Finalized, Latest};
 use alloy_primitives::{B256, U64};
 use serde::Deserialize;
@@ -57,7 +60,8 @@ impl Node {
         if has_it { Ok((finalized.number.to(), head)) } else { Err(Error::LacksBlock(finalized.number.to())) }
     }
 
-    pub(crate) fn is_finalized(&self, number: U64, hash: B256) -> Result<bool> {
-        Ok(self.header(Finalized)?.number >= number && self.header(number.into())?.hash == hash)
+    pub(crate) fn has_finalized(&self, receipt: &Receipt) -> Result<bool> {
+        let (number, hash) = (receipt.block_number, receipt.block_hash);
+        Ok(self.header(Finalized)?.number >= number && Some(self.header(number.into())?.hash) == hash)
     }
 }

@@ -19,6 +19,11 @@ impl FromStr for Key {
     }
 }
 
+fn with_parity(signature: RecoverableSignature) -> Signature {
+    let (parity, bytes) = signature.serialize_compact();
+    Signature::from_bytes_and_parity(&bytes, u8::from(parity) == 1)
+}
+
 impl Key {
     /// From a hash of a secret.
     pub fn derived(digest: B256) -> Self {
@@ -30,9 +35,15 @@ impl Key {
     }
 
     pub fn sign(&self, digest: B256) -> Signature {
-        let signature = RecoverableSignature::sign_ecdsa_recoverable(Message::from_digest(digest.0), &self.0);
-        let (parity, bytes) = signature.serialize_compact();
-        Signature::from_bytes_and_parity(&bytes, u8::from(parity) == 1)
+        with_parity(RecoverableSignature::sign_ecdsa_recoverable(Message::from_digest(digest.0), &self.0))
+    }
+
+    /// Its hash is a new one each time, by the additional data of RFC 6979.
+    pub(crate) fn signed_uniquely(&self, transaction: TxEip1559) -> Signed<TxEip1559> {
+        let digest = Message::from_digest(transaction.signature_hash().0);
+        let signature =
+            RecoverableSignature::sign_ecdsa_recoverable_with_noncedata(digest, &self.0, &rand::random());
+        transaction.into_signed(with_parity(signature))
     }
 
     pub(crate) fn signed(&self, transaction: TxEip1559) -> Signed<TxEip1559> {
@@ -42,5 +53,20 @@ impl Key {
 
     pub(crate) fn sign_transaction(&self, transaction: TxEip1559) -> Bytes {
         TxEnvelope::from(self.signed(transaction)).encoded_2718().into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::collections::HashSet;
+
+    /// Among so many, two salts of 20 bits would be the same in all but one run of 100,000.
+    #[test]
+    fn equal_transactions_never_share_a_hash() {
+        let key = Key::derived(B256::repeat_byte(1));
+        let signed = Vec::from_iter((0..5_000).map(|_| key.signed_uniquely(TxEip1559::default())));
+        assert_eq!(HashSet::<_>::from_iter(signed.iter().map(Signed::hash)).len(), signed.len());
+        assert_eq!(recover_signer(signed[0].signature(), signed[0].signature_hash()), Some(key.address()));
     }
 }

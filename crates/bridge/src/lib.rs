@@ -48,6 +48,7 @@ pub use history::{Followed, History};
 pub use imports::Imports;
 pub use key::Key;
 pub use lateness::Leeway;
+pub use outbox::Outbox;
 pub use relayer::relay;
 pub use rotation::Change;
 pub use rpc::{Network, Node};
@@ -67,8 +68,12 @@ pub enum Error {
     UnknownVersion(u64),
     #[error("transaction {0} reverted")]
     Reverted(TxHash),
+    #[error("it would fail, as when the key holds too little, so nothing was posted: {0}")]
+    WouldRevert(String),
     #[error("transaction {0} may still take effect: {1}")]
     UnknownOutcome(TxHash, String),
+    #[error("transaction {0} succeeded, but what came of it cannot be read: {1}")]
+    Unread(TxHash, String),
     #[error("transaction {0} will never run, since another has its nonce. It is safe to send it again")]
     Displaced(TxHash),
     #[error(

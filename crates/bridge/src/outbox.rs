@@ -1,4 +1,4 @@
-//! Transactions that may have left, and whose outcome is not known yet.
+//! Transactions that may have left, and whose outcome the user has not been told yet.
 //!
 //! Each has a file, with a line of hex for every version that was signed. All versions have one nonce.
 
@@ -6,12 +6,60 @@ use crate::{Error, Result};
 use alloy_consensus::{Signed, TxEip1559};
 use alloy_eips::{Decodable2718, Encodable2718};
 use alloy_primitives::hex;
+use parking_lot::Mutex;
 use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
+    sync::Arc,
+    thread,
 };
 
+/// A command's. Drop it only once the command has printed its outcome.
+pub struct Outbox {
+    folder: PathBuf,
+    /// The last entry that succeeded. A command that is killed before it has said so goes on with that, and says so then.
+    untold: Mutex<Option<Entry>>,
+}
+
+impl Outbox {
+    pub fn new(folder: PathBuf) -> Arc<Self> {
+        Arc::new(Self { folder, untold: Mutex::default() })
+    }
+
+    /// Whether this folder has a transaction that may still take effect.
+    pub fn has_any(folder: &Path) -> bool {
+        let is_written = |file: fs::DirEntry| file.metadata().is_ok_and(|it| it.len() > 0);
+        fs::read_dir(folder).is_ok_and(|files| files.flatten().any(is_written))
+    }
+
+    /// The command has gone on to its next transaction, so the last needs no telling.
+    pub(crate) fn open(&self, name: &str) -> Result<Entry> {
+        self.close_untold()?;
+        Entry::open(&self.folder, name)
+    }
+
+    pub(crate) fn keep_until_told(&self, entry: Entry) {
+        *self.untold.lock() = Some(entry);
+    }
+
+    fn close_untold(&self) -> Result<()> {
+        self.untold.lock().take().map_or(Ok(()), Entry::close)
+    }
+}
+
+impl Drop for Outbox {
+    fn drop(&mut self) {
+        // Printing panics if it fails.
+        if !thread::panicking()
+            && let Err(error) = self.close_untold()
+        {
+            tracing::error!(%error, "remove that file, or the same command will report this outcome again");
+        }
+    }
+}
+
+#[derive(Default)]
 pub(crate) struct Entry {
     /// `None` if it is kept in memory alone.
     file: Option<(PathBuf, File)>,
@@ -21,8 +69,7 @@ pub(crate) struct Entry {
 
 impl Entry {
     /// Fails while another process has it open.
-    pub fn open(outbox: Option<&Path>, name: &str) -> Result<Self> {
-        let Some(outbox) = outbox else { return Ok(Self { file: None, versions: Vec::new() }) };
+    fn open(outbox: &Path, name: &str) -> Result<Self> {
         let path = outbox.join(name);
         let open = || -> io::Result<Self> {
             fs::create_dir_all(outbox)?;

@@ -3,6 +3,7 @@
 use crate::{
     BRIDGE, COIN, Deployment, Error, HOME, Key, Result, Version,
     abi::{Message, Portal},
+    rpc::calling,
 };
 use alloy_primitives::{Address, Bytes, U64, U256, keccak256};
 use alloy_sol_types::SolValue;
@@ -57,8 +58,8 @@ impl Deployment {
             return Err(Error::NoNominations);
         }
         self.require(Version::V2)?;
-        self.send_to_portal(attester, Portal::nominateCall { nominee })?;
-        self.portal(Portal::isTrusteeCall { account: nominee })
+        let receipt = self.send_to_portal(attester, Portal::nominateCall { nominee })?;
+        receipt.then(self.portal(Portal::isTrusteeCall { account: nominee }))
     }
 
     /// Pays the trustee a contract's balance at the last checkpoint, and gives the amount.
@@ -94,9 +95,10 @@ impl Deployment {
         self.send_to_portal(trustee, Portal::recoverProxyCall { chain_id, target, it }).map(|_| amount)
     }
 
-    /// Posts a message that asks for nothing, and gives its index. Unless the network serves it, the portal freezes.
+    /// Posts a message that asks for nothing, and gives its final index. Unless the network serves it, the portal freezes.
     pub fn ping(&self, key: &Key) -> Result<U256> {
-        let receipt = self.send_to_portal(key, Portal::exitCall { transaction: Bytes::new() })?;
+        let post = calling(self.config.portal, &Portal::exitCall { transaction: Bytes::new() });
+        let receipt = self.ethereum.send_finally(key, post)?;
         let enqueued = receipt.events::<Portal::Enqueued>(self.config.portal).next();
         Ok(enqueued.ok_or(Error::NoEffect(receipt.transaction_hash))?.index)
     }

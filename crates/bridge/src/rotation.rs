@@ -36,7 +36,8 @@ impl Deployment {
     pub fn announce_rotation(&self, owner: &Key, change: &Change, approvals: Vec<Bytes>) -> Result<u64> {
         let (next, digest) = self.rotation(change)?;
         if self.rotates_at()?.is_none() || self.portal(Portal::announcedCall {})? != next.abi_encode() {
-            self.send_to_portal(owner, self.announcing((next, digest), approvals)?)?;
+            let receipt = self.send_to_portal(owner, self.announcing((next, digest), approvals)?)?;
+            return receipt.then(self.portal(Portal::rotatesAtCall {}));
         }
         self.portal(Portal::rotatesAtCall {})
     }

@@ -1,6 +1,6 @@
 //! A JSON-RPC client, for Ethereum or one of Flotilla's chains.
 
-use crate::{Error, Result, abi::Portal::PortalErrors, head::Header};
+use crate::{Error, Outbox, Result, abi::Portal::PortalErrors, head::Header};
 use alloy_consensus::TxEip1559;
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{Address, B256, Bytes, Log, TxHash, U64};
@@ -10,8 +10,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use std::{
     fmt::Display,
-    path::PathBuf,
-    sync::atomic::AtomicU64,
+    sync::{Arc, atomic::AtomicU64},
     thread,
     time::{Duration, Instant},
 };
@@ -33,7 +32,7 @@ pub struct Node {
     pub(crate) network: Network,
     url: String,
     agent: ureq::Agent,
-    pub(crate) outbox: Option<PathBuf>,
+    pub(crate) outbox: Option<Arc<Outbox>>,
     /// The block of the last transaction that this process has sent.
     pub(crate) newest_receipt: AtomicU64,
 }
@@ -83,6 +82,14 @@ pub(crate) fn calling(contract: Address, call: &impl SolCall) -> TxEip1559 {
     TxEip1559 { to: contract.into(), input: call.abi_encode().into(), ..TxEip1559::default() }
 }
 
+fn request_body(method: &str, params: Value) -> String {
+    json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).to_string()
+}
+
+pub(crate) fn as_call(sender: Address, tx: &TxEip1559) -> Value {
+    json!({"from": sender, "to": tx.to, "value": tx.value, "data": tx.input, "accessList": tx.access_list})
+}
+
 pub(crate) fn retrying<T, E>(
     patience: Duration,
     attempt: impl Fn() -> Result<T, E>,
@@ -103,8 +110,8 @@ impl Node {
         Self { network, url, agent: agent(), outbox: None, newest_receipt: AtomicU64::new(0) }
     }
 
-    /// Keeps each transaction in this folder from before it leaves until its outcome is known.
-    pub fn with_outbox(self, outbox: Option<PathBuf>) -> Self {
+    /// Keeps each transaction there from before it leaves until its outcome is told.
+    pub fn with_outbox(self, outbox: Option<Arc<Outbox>>) -> Self {
         Self { outbox, ..self }
     }
 
@@ -123,7 +130,7 @@ impl Node {
         method: &str,
         params: Value,
     ) -> Result<T> {
-        let body = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params}).to_string();
+        let body = request_body(method, params);
         let may_pass = |failure: &Failure| match failure {
             Failure::Unanswered(_) => true,
             // Providers share no codes for throttling, or for a block that one of their nodes lacks.
@@ -133,6 +140,14 @@ impl Node {
             Ok(result) => T::deserialize(result).map_err(|cause| self.failure(method, cause)),
             Err(Failure::Unanswered(cause)) => Err(self.failure(method, cause)),
             Err(Failure::Refused(error)) => Err(self.failure(method, explain(&error))),
+        }
+    }
+
+    /// Fails only if the node says that it would revert, so a node that will not say stops nothing.
+    pub(crate) fn refuse_revert(&self, sender: Address, tx: &TxEip1559) -> Result<()> {
+        match self.post(&request_body("eth_call", json!([as_call(sender, tx), "latest"]))) {
+            Err(Failure::Refused(error)) if is_revert(&error) => Err(Error::WouldRevert(explain(&error))),
+            _ => Ok(()),
         }
     }
 
@@ -210,6 +225,11 @@ pub(crate) fn events<E: SolEvent>(logs: &[Log], contract: Address) -> impl Itera
 }
 
 impl Receipt {
+    /// For a read that follows a success, whose failure must not pass for the transaction's.
+    pub fn then<T>(&self, read: Result<T>) -> Result<T> {
+        read.map_err(|cause| Error::Unread(self.transaction_hash, cause.to_string()))
+    }
+
     pub fn events<E: SolEvent>(&self, contract: Address) -> impl Iterator<Item = E> {
         events(&self.logs, contract)
     }

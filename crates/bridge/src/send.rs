@@ -2,10 +2,10 @@
 
 use crate::{
     Error, Key, Network, Node, Result,
-    fees::{MOST_SALT, Market, Wait},
+    fees::{Market, Wait},
     force::purpose,
     outbox::Entry,
-    rpc::Receipt,
+    rpc::{Receipt, as_call},
 };
 use alloy_consensus::{SignableTransaction, Signed, TxEip1559};
 use alloy_eips::{
@@ -32,8 +32,9 @@ const LONGEST_UNSEEN_IF_SAVED: Duration = Duration::from_secs(60);
 /// Two of Ethereum's slots.
 const LONG_WAIT: Duration = Duration::from_secs(24);
 
+/// How long a success is awaited.
 #[derive(Clone, Copy, PartialEq)]
-enum Until {
+pub(crate) enum Until {
     Mined,
     Finalized,
 }
@@ -60,25 +61,16 @@ impl Node {
     /// Fills in the chain, nonce and fees, and the gas if that is 0. Then sends it, and waits for it to succeed. If the
     /// outbox has it from an earlier run, this goes on with that one.
     pub(crate) fn send(&self, key: &Key, tx: TxEip1559) -> Result<Receipt> {
-        self.send_then(key, tx, Ok)
+        self.send_then(Until::Mined, key, tx, Ok)
     }
 
     /// The same, and it waits until no reorg can change the receipt.
     pub(crate) fn send_finally(&self, key: &Key, tx: TxEip1559) -> Result<Receipt> {
-        self.send_until(Until::Finalized, key, tx, Ok)
+        self.send_then(Until::Finalized, key, tx, Ok)
     }
 
-    /// The same as [`Node::send`], and it stays in the outbox until `record` has succeeded.
+    /// The same, and it stays in the outbox unless `record` succeeds.
     pub(crate) fn send_then<T, E: From<Error>>(
-        &self,
-        key: &Key,
-        tx: TxEip1559,
-        record: impl FnOnce(Receipt) -> Result<T, E>,
-    ) -> Result<T, E> {
-        self.send_until(Until::Mined, key, tx, record)
-    }
-
-    fn send_until<T, E: From<Error>>(
         &self,
         until: Until,
         key: &Key,
@@ -94,21 +86,24 @@ impl Node {
             entry.add(self.signed(key, next))?;
         }
         let receipt = self.settle(until, key, &mut entry)?;
-        let outcome = match receipt.inspect(|it| self.newest_receipt.store(it.block_number.to(), Relaxed)) {
-            Some(receipt) if receipt.status.is_zero() => Err(Error::Reverted(receipt.transaction_hash)),
-            Some(receipt) => Ok(record(receipt)?),
-            None => Err(Error::Displaced(*entry.versions()[0].hash())),
+        let failure = match receipt.inspect(|it| self.newest_receipt.store(it.block_number.to(), Relaxed)) {
+            Some(receipt) if receipt.status.is_zero() => Error::Reverted(receipt.transaction_hash),
+            Some(receipt) => {
+                let recorded = record(receipt)?;
+                if let Some(outbox) = &self.outbox {
+                    outbox.keep_until_told(entry);
+                }
+                return Ok(recorded);
+            }
+            None => Error::Displaced(*entry.versions()[0].hash()),
         };
         entry.close()?;
-        Ok(outcome?)
+        Err(failure.into())
     }
 
     /// A stale nonce would give two equal commands the same bytes, and both would take one receipt for theirs.
-    fn signed(&self, key: &Key, mut tx: TxEip1559) -> Signed<TxEip1559> {
-        if self.outbox.is_some() {
-            tx.max_fee_per_gas = tx.max_fee_per_gas.saturating_add(rand::random_range(1..=MOST_SALT));
-        }
-        key.signed(tx)
+    fn signed(&self, key: &Key, tx: TxEip1559) -> Signed<TxEip1559> {
+        if self.outbox.is_some() { key.signed_uniquely(tx) } else { key.signed(tx) }
     }
 
     /// An earlier run's, if [`Node::send`] would go on with that.
@@ -125,7 +120,7 @@ impl Node {
         };
         let asked = intent(key.address(), tx);
         let name = if tx.to.is_create() { "deploy".into() } else { format!("{asked:x}") };
-        let entry = Entry::open(self.outbox.as_deref(), &name)?;
+        let entry = self.outbox.as_ref().map_or_else(|| Ok(Entry::default()), |outbox| outbox.open(&name))?;
         for saved in entry.versions() {
             let sender = recover_signer(saved.signature(), saved.tx().signature_hash()).unwrap_or_default();
             if intent(sender, saved.tx()) != asked {
@@ -146,10 +141,7 @@ impl Node {
             Network::Flotilla => Latest,
         };
         if tx.gas_limit == 0 {
-            let call = json!({
-                "from": sender, "to": tx.to, "value": tx.value, "data": tx.input, "accessList": tx.access_list,
-            });
-            let gas = self.number("eth_estimateGas", json!([call, at]))?;
+            let gas = self.number("eth_estimateGas", json!([as_call(sender, &tx), at]))?;
             // Another user's call may come first, and leave a call more slots to write.
             tx.gas_limit = gas.saturating_add(if tx.to.is_create() { gas / 10 } else { gas });
         }
@@ -249,8 +241,9 @@ impl Node {
 
     fn progress(&self, until: Until, sender: Address, entry: &Entry) -> Result<Progress> {
         let mined = |receipt: Receipt| {
-            let is_done = until == Until::Mined
-                || self.is_finalized(receipt.block_number, receipt.block_hash.unwrap_or_default())?;
+            // A reorg can turn a revert into a payment, and a user who hears of the revert pays again.
+            let is_refusal = self.outbox.is_some() && receipt.status.is_zero();
+            let is_done = (until == Until::Mined && !is_refusal) || self.has_finalized(&receipt)?;
             Ok(if is_done { Progress::Done(receipt) } else { Progress::Confirming })
         };
         if let Some(receipt) = self.receipt(entry)? {

@@ -126,7 +126,7 @@ impl Deployment {
         let amount = withdrawal.amount;
         let receipt =
             self.send_to_portal(key, call(Portal::claimCall { number, index, withdrawal, proof }))?;
-        Ok((amount.saturating_sub(self.portal(Portal::paidCall { index })?), receipt))
+        Ok((amount.saturating_sub(receipt.then(self.portal(Portal::paidCall { index }))?), receipt))
     }
 
     pub fn refund(&self, key: &Key, index: u64) -> Result<()> {

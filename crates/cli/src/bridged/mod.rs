@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `bridge.json` | the portal's address, and the URLs of Ethereum, a gateway and the attesters |
 //! | `bridge.hex` | the code that creates the bridge at genesis |
-//! | `outbox/` | the commands' transactions whose outcome is not known yet |
+//! | `outbox/` | the commands' transactions whose outcome is not told yet |
 //! | `bridge/` | the keys, data and processes of [`up --bridge`](local) |
 
 pub mod curfew;

@@ -14,7 +14,7 @@ use crate::{
 use alloy_primitives::{Address, TxHash, U64, U256};
 use anyhow::{Context, Result, ensure};
 use archived::FromArchive;
-use flotilla_bridge::{COIN, Config, Deployment, Key, Network, Node, Terms, Version};
+use flotilla_bridge::{COIN, Config, Deployment, Key, Network, Node, Outbox, Terms, Version};
 use flotilla_protocol::{Chain, MAX_CHAINS};
 use serde_json::json;
 use std::{path::PathBuf, thread, time::Duration};
@@ -163,6 +163,26 @@ fn attester(text: &str) -> Result<(Address, String)> {
     Ok((address.parse()?, url.into()))
 }
 
+impl Args {
+    /// That of a command which keeps its transactions in an outbox.
+    fn payer(&self) -> Option<&Signer> {
+        match self {
+            Self::Deploy(Deploy { signer, .. })
+            | Self::Claim { signer, .. }
+            | Self::Refund { signer, .. }
+            | Self::Rotate(rotate::Args { signer, .. }) => Some(signer),
+            Self::Deposit(transfer) | Self::Withdraw { transfer, .. } => Some(&transfer.asset.signer),
+            Self::Escape { asset, .. } => Some(&asset.signer),
+            Self::Recovery(args) => Some(args.signer()),
+            Self::Attest(_)
+            | Self::CheckImport(_)
+            | Self::Relay(_)
+            | Self::Guard { .. }
+            | Self::Anvil { .. } => None,
+        }
+    }
+}
+
 impl Signer {
     fn config(&self) -> Result<Config> {
         let saved = bridged::config(&self.dir)?;
@@ -184,11 +204,16 @@ impl Transfer {
 
 pub fn run(args: Args) -> Result<()> {
     local::end_with_parent()?;
-    dispatch(args).map_err(|error| match error.downcast_ref() {
-        Some(flotilla_bridge::Error::UnknownOutcome(..)) => {
-            error.context("run the same command again to finish this, which does not pay twice")
-        }
-        _ => error,
+    super::node::start_logging();
+    let outbox = args.payer().map(|signer| bridged::outbox(&signer.dir));
+    // Whatever the error says, it may have come before the command looked at what it had saved.
+    dispatch(args).map_err(|error| match outbox.filter(|folder| Outbox::has_any(folder)) {
+        Some(folder) => error.context(format!(
+            "{} holds a transaction that may still take effect. If it is this command's, run the same command again \
+             to finish it, which does not pay twice",
+            folder.display()
+        )),
+        None => error,
     })
 }
 
@@ -201,7 +226,6 @@ fn dispatch(args: Args) -> Result<()> {
         Args::Relay(signer) => {
             // It needs no outbox, since the contracts take nothing of a relayer's twice.
             let (deployment, key) = (Deployment::new(signer.config()?), read_hex(&signer.key)?);
-            super::node::start_logging();
             flotilla_bridge::relay(&deployment, &key)
         }
         Args::Rotate(args) => rotate::run(args)?,
@@ -217,7 +241,9 @@ fn dispatch(args: Args) -> Result<()> {
             let (deployment, key) = signer.open()?;
             let hash = match force {
                 true => {
-                    super::node::start_logging();
+                    eprintln!(
+                        "This waits until Ethereum has finalized the exit, which takes about 15 minutes."
+                    );
                     deployment.force_withdrawal(&key, &signer.dir.cluster()?.params, transfer.by(&key))?
                 }
                 false => deployment.withdraw(&key, transfer.by(&key))?,
@@ -242,7 +268,6 @@ fn dispatch(args: Args) -> Result<()> {
 
 /// It pauses once, so the operator can still resume.
 fn guard(dir: &ClusterDir) -> Result<()> {
-    super::node::start_logging();
     let deployment = Deployment::new(bridged::config(dir)?);
     // A missing key must show now, and not at a freeze.
     crate::block_on(async { Operator::open(dir).map(drop) })?;
@@ -293,7 +318,8 @@ fn deploy(
     let (ethereum, gateway) = signer.ethereum.zip(signer.gateway).context("give --ethereum and --gateway")?;
     let (addresses, urls): (Vec<_>, Vec<_>) = attester.into_iter().unzip();
     let attesters = addresses.as_slice().try_into().ok().context("give --attester five times")?;
-    let node = Node::new(Network::Ethereum, ethereum.clone()).with_outbox(Some(bridged::outbox(&signer.dir)));
+    let node = Node::new(Network::Ethereum, ethereum.clone())
+        .with_outbox(Some(Outbox::new(bridged::outbox(&signer.dir))));
     let is_test_chain =
         || anyhow::Ok(node.request::<U64>("eth_chainId", json!([]))? == U64::from(TEST_CHAIN_ID));
     ensure!(

@@ -30,7 +30,6 @@ impl FromArchive {
     pub fn open(self, signer: &Signer) -> Result<(Deployment, Key)> {
         let (deployment, key) = signer.open()?;
         let Some(url) = self.archive else { return Ok((deployment, key)) };
-        crate::commands::node::start_logging();
         // It lasts as long as the command.
         let runtime = Box::leak(Box::new(Runtime::new()?)).handle();
         let (dir, params) = (&signer.dir, signer.dir.cluster()?.params);

@@ -5,7 +5,7 @@ use crate::{
     archives,
     bridged::{self, read_hex},
     cluster_dir::{ClusterDir, GenesisSource, ImportsAt},
-    commands::{follow, import, node, publish},
+    commands::{follow, import, publish},
     export_rpc::Gateway,
     local::LOOPBACK,
     scratch,
@@ -90,7 +90,6 @@ type Running = (Arc<dyn History>, LocalBoxFuture<'static, Result<()>>);
 
 /// Unlike `follow`, it takes the genesis from its own files.
 pub async fn run(args: Args) -> Result<()> {
-    node::start_logging();
     let Args { signer, data_dir, host, .. } = &args;
     let (config, key, cluster) = (signer.config()?, read_hex(&signer.key)?, signer.dir.cluster()?);
     let listen = |port| follow::listen(SocketAddr::new(*host, port));

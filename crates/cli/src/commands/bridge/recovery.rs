@@ -32,10 +32,20 @@ pub enum Args {
     },
 }
 
+impl Args {
+    pub fn signer(&self) -> &Signer {
+        match self {
+            Self::Ping(signer) | Self::RefundGenesis(signer) | Self::Nominate { signer, .. } => signer,
+            Self::Recover { asset, .. } => &asset.signer,
+        }
+    }
+}
+
 pub fn run(args: Args) -> Result<()> {
     match args {
         Args::Ping(signer) => {
             let (deployment, key) = signer.open()?;
+            eprintln!("This waits until Ethereum has finalized the message, which takes about 15 minutes.");
             println!("{}", deployment.ping(&key)?);
             eprintln!(
                 "That is its message's number. The portal freezes unless a checkpoint serves it within seven days."

@@ -9,7 +9,7 @@ use flotilla_bridge::Change;
 #[command(group = clap::ArgGroup::new("what").required(true).multiple(true).args(["replace", "trustee", "cancel", "finish"]))]
 pub struct Args {
     #[command(flatten)]
-    signer: Signer,
+    pub signer: Signer,
     /// An attester's address, and that of its successor
     #[arg(long, value_name = "OLD=NEW", value_parser = replacement)]
     replace: Vec<(Address, Address)>,

@@ -1,0 +1,95 @@
+// What commands say when their transactions fail, or when they cannot finish.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { closeSync, openSync } from "node:fs";
+import { test } from "node:test";
+import { parseEther, toHex } from "viem";
+import { call } from "../contracts.mjs";
+import { FAUCET, GATEWAY, chainId, connect, eventually, rpc } from "../support.mjs";
+import { reorg } from "../tools/operator.mjs";
+import { BINARY, COIN, Token, allDelivered, anvil, balance, bridge, deposit, faultyNode, flotilla, listToken, newKey, portal, without } from "./network.mjs";
+
+/** @param {string} path */
+const gatewayAt = (path) => new URL(path, GATEWAY).href;
+
+/** A key with coin on chain 1. */
+async function fundedKey() {
+  const key = await newKey();
+  await connect(1, FAUCET).sendTransactionSync({ to: key.address, value: parseEther("1") });
+  return key;
+}
+
+test("a command pays once though its revert is undone by a reorg", async (t) => {
+  const [user, friend, token] = [await fundedKey(), await fundedKey(), await listToken(0)];
+  await deposit(token, 600n, 1, friend.address);
+  await allDelivered();
+  const wrapped = { address: await bridge.read("wrapped", [token]), abi: Token.abi };
+  const transfer = await friend.account.signTransaction({ ...call(wrapped, "transfer", user.address, 600n), chainId: chainId(1), nonce: 0, gas: 99_000n, maxFeePerGas: 10n ** 8n });
+  const { openSlot } = await rpc(1, "flotilla_getStatus");
+  await eventually(async () => (await rpc(1, "flotilla_getStatus")).sealedSlot >= openSlot + 2);
+  /** @type {Promise<unknown> | undefined} */
+  let reorged;
+  const gateway = await faultyNode(t, async (method, params) => {
+    if (method !== "eth_getTransactionReceipt") return undefined;
+    const receipt = await rpc(1, method, ...params);
+    if (receipt?.status === "0x0") await (reorged ??= reorg(2, transfer));
+    return receipt;
+  }, gatewayAt);
+  await flotilla("bridge", "withdraw", "--chain", 1, "--token", token, "--amount", 600, "--gateway", gateway, ...user.flags);
+  assert.ok(reorged);
+  assert.deepEqual([await balance(1, token, user.address), await balance(1, token, friend.address)], [0n, 0n]);
+  await assert.rejects(flotilla("bridge", "withdraw", "--chain", 1, "--token", token, "--amount", 600, ...user.flags), /reverted/);
+  assert.equal(await rpc(1, "eth_getTransactionCount", user.address, "finalized"), "0x2");
+});
+
+test("a command pays once though it cannot print its outcome, and says so with any error until it has", async (t) => {
+  const [{ flags }, index, full] = [await newKey(), await portal.read("queueLength"), openSync("/dev/full", "w")];
+  t.after(() => closeSync(full));
+  const command = ["bridge", "deposit", "--chain", "1", "--amount", "5", ...flags];
+  const [code] = await once(spawn(BINARY, command, { stdio: ["ignore", full, "ignore"] }), "close");
+  assert.notEqual(code, 0);
+  await assert.rejects(flotilla(...command, "--ethereum", await faultyNode(t, () => assert.fail())), /may still take effect/);
+  assert.deepEqual([await flotilla(...command), await portal.read("queueLength")], [`${index}`, index + 1n]);
+  assert.equal(await flotilla(...command), `${index + 1n}`);
+});
+
+test("a forced withdrawal is not posted if it would revert, and fails if it does", async (t) => {
+  const [{ address, flags }, token] = [await fundedKey(), await listToken(0)];
+  await deposit(token, 500n, 1, address);
+  await allDelivered();
+  const [command, count] = [["bridge", "withdraw", "--force", "--chain", 1, "--token", token, "--amount", 501, ...flags], await portal.read("queueLength")];
+  await assert.rejects(flotilla(...command), /nothing was posted/);
+  assert.equal(await portal.read("queueLength"), count);
+  const hopeful = await faultyNode(t, (method) => (method === "eth_call" ? "0x" : undefined), gatewayAt);
+  await assert.rejects(flotilla(...command, "--gateway", hopeful), /transaction 0x\w+ reverted/);
+  assert.equal(await rpc(1, "eth_getTransactionCount", address, "finalized"), "0x1");
+});
+
+test("a forced withdrawal is posted again if a reorg of Ethereum drops it", async (t) => {
+  const { address, flags } = await fundedKey();
+  /** @type {Promise<string> | undefined} */
+  let forcing;
+  await without(["relayer"], async () => {
+    // So that the reorg does not undo the key's balance.
+    await anvil("anvil_mine", 3);
+    const [count, before] = [await portal.read("queueLength"), Number(await anvil("eth_blockNumber"))];
+    let [isDropped, hasReceipt] = [false, false];
+    const node = await faultyNode(t, async (method, params) => {
+      if (!isDropped && method === "eth_getBlockByNumber" && params[0] === "finalized") return anvil(method, toHex(before - 1), false);
+      if (method !== "eth_getTransactionReceipt") return undefined;
+      const receipt = await anvil(method, ...params);
+      hasReceipt ||= receipt !== null;
+      return receipt;
+    });
+    forcing = flotilla("bridge", "withdraw", "--force", "--chain", 1, "--amount", 5, "--ethereum", node, ...flags);
+    await eventually(() => hasReceipt);
+    await anvil("anvil_reorg", Number(await anvil("eth_blockNumber")) - before + 1, []);
+    isDropped = true;
+    await eventually(async () => (await portal.read("queueLength")) > count);
+  });
+  assert.equal((await rpc(1, "eth_getTransactionReceipt", await forcing)).status, "0x1");
+  assert.ok((await balance(1, COIN, address)) < parseEther("1"));
+});
