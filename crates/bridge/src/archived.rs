@@ -8,7 +8,7 @@ use alloy_sol_types::SolCall;
 use flotilla_exports::Past;
 use flotilla_protocol::{Chain, ChainRoots, Key, Params, Record, Slot, Value, genesis::Genesis};
 use flotilla_trie::Accesses;
-use std::{ops::ControlFlow, sync::Arc};
+use std::{collections::HashMap, ops::ControlFlow, sync::Arc};
 
 pub struct Archived {
     past: Past,
@@ -55,10 +55,21 @@ impl Archived {
     }
 
     pub(crate) fn read<C: SolCall>(&self, checkpoint: &Checkpoint, call: &C) -> Result<C::Return> {
-        let mut words = self.past.words(HOME, BRIDGE, self.slot_of(checkpoint));
-        let in_genesis = |place| self.contract.account.storage.get(&place).copied().unwrap_or_default();
-        let word = |place| Ok(words.get(place)?.unwrap_or_else(|| in_genesis(place)));
-        decode_returns::<C>(&self.contract.call(call.abi_encode().into(), word)?)
+        self.reader(checkpoint)(call)
+    }
+
+    /// For many calls. It loads the records since the snapshot once, and each word once.
+    pub(crate) fn reader<C: SolCall>(&self, checkpoint: &Checkpoint) -> impl FnMut(&C) -> Result<C::Return> {
+        let (mut words, mut known) =
+            (self.past.words(HOME, BRIDGE, self.slot_of(checkpoint)), HashMap::new());
+        move |call| {
+            let word = |place| {
+                let word = known.get(&place).map_or_else(|| words.get(place), |word| Ok(*word))?;
+                known.insert(place, word);
+                Ok(word.or_else(|| self.contract.account.storage.get(&place).copied()).unwrap_or_default())
+            };
+            decode_returns::<C>(&self.contract.call(call.abi_encode().into(), word)?)
+        }
     }
 
     /// A transaction's logs on the bridge's chain. It searches back from the checkpoint, whose hash vouches for each record.
@@ -80,7 +91,15 @@ impl Archived {
             }
             Ok(ControlFlow::Continue(()))
         };
-        let logs = self.past.scan(HOME, (1..=self.slot_of(checkpoint)).rev(), search)?;
+        let logs =
+            self.past.scan(HOME, (1..=self.slot_of(checkpoint)).rev(), search).map_err(
+                |error| match error {
+                    flotilla_exports::Error::Store(cause) if cause.is_loss() => {
+                        Error::RecordGone(hash, cause.to_string())
+                    }
+                    other => other.into(),
+                },
+            )?;
         let logs = logs.ok_or(Error::NotCheckpointed(hash))?.into_iter();
         Ok(logs.map(|log| Log::new_unchecked(log.address, log.topics, log.data)).collect())
     }

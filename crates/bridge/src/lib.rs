@@ -160,6 +160,8 @@ pub enum Error {
     BadRotation(&'static str),
     #[error("the last payable checkpoint has no withdrawal by transaction {0}")]
     NotCheckpointed(TxHash),
+    #[error("transaction {0} is in none of the records that are left: {1}")]
+    RecordGone(TxHash, String),
     #[error("the bridge's code does not answer this")]
     NoAnswer,
     #[error("the export of slot {0} is wrong: {1}")]

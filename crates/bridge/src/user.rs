@@ -2,7 +2,7 @@
 
 use crate::{
     BRIDGE, COIN, Deployment, Error, Key, Result,
-    abi::{Bridge, Portal, allowanceCall, approveCall},
+    abi::{Bridge, Checkpoint, Portal, allowanceCall, approveCall},
     exit,
     rpc::{Receipt, calling, events},
 };
@@ -92,6 +92,39 @@ impl Deployment {
         if indexes.is_empty() { Err(Error::NoEffect(hash)) } else { Ok(indexes) }
     }
 
+    /// The payable withdrawals that this account signed or receives, and of which nothing is paid. It needs no record.
+    pub fn unclaimed_of(&self, account: Address) -> Result<Vec<u64>> {
+        let (_, checkpoint) = self.payable_checkpoint(self.ethereum.head()?)?;
+        let (mut prove, mut own) = (self.prover(&checkpoint), Vec::new());
+        for index in 0..checkpoint.withdrawals {
+            if self
+                .ethereum
+                .read(self.config.portal, &Portal::paidCall { index: U256::from(index) }, Latest)?
+                .is_zero()
+            {
+                let Bridge::proveReturn { withdrawal, proof } = prove(index)?;
+                own.extend(
+                    (withdrawal.to == account || proof.first() == Some(&account.into_word()))
+                        .then_some(index),
+                );
+            }
+        }
+        Ok(own)
+    }
+
+    fn prover(&self, checkpoint: &Checkpoint) -> impl FnMut(u64) -> Result<Bridge::proveReturn> {
+        let mut archived = self.archived.as_ref().map(|archived| archived.reader(checkpoint));
+        move |index| {
+            let prove =
+                Bridge::proveCall { index: U256::from(index), count: U256::from(checkpoint.withdrawals) };
+            match &mut archived {
+                Some(read) => read(&prove),
+                // A checkpoint's slot is final, and once the network has ended a follower has no latest block.
+                None => self.home.read(BRIDGE, &prove, Finalized),
+            }
+        }
+    }
+
     fn final_logs_of(&self, hash: TxHash) -> Result<Vec<Log>> {
         let status: Value = self.home.request("flotilla_getTransactionStatus", json!([hash]))?;
         if status["state"] != "final" {
@@ -116,13 +149,8 @@ impl Deployment {
         if index >= checkpoint.withdrawals {
             return Err(Error::NotPayable(index));
         }
+        let Bridge::proveReturn { withdrawal, proof } = self.prover(&checkpoint)(index)?;
         let index = U256::from(index);
-        let prove = Bridge::proveCall { index, count: U256::from(checkpoint.withdrawals) };
-        let Bridge::proveReturn { withdrawal, proof } = match &self.archived {
-            Some(archived) => archived.read(&checkpoint, &prove)?,
-            // A checkpoint's slot is final, and once the network has ended a follower has no latest block.
-            None => self.home.read(BRIDGE, &prove, Finalized)?,
-        };
         let amount = withdrawal.amount;
         let receipt =
             self.send_to_portal(key, call(Portal::claimCall { number, index, withdrawal, proof }))?;

@@ -54,8 +54,9 @@ pub enum Args {
     },
     /// Have the portal pay the withdrawals that a transaction made
     Claim {
-        /// The transaction's hash on Flotilla
-        hash: TxHash,
+        /// The transaction's hash on Flotilla, or one withdrawal's number
+        #[arg(value_name = "HASH", value_parser = claimed)]
+        claimed: Claimed,
         /// If the recipient refuses, have it pay the withdrawal's signer, or else the trustee. The key is theirs, or their agent's
         #[arg(long)]
         take_back: bool,
@@ -163,6 +164,17 @@ fn attester(text: &str) -> Result<(Address, String)> {
     Ok((address.parse()?, url.into()))
 }
 
+#[derive(Clone, Copy)]
+pub enum Claimed {
+    Transaction(TxHash),
+    Number(u64),
+}
+
+fn claimed(text: &str) -> Result<Claimed> {
+    let hash = text.parse().map(Claimed::Transaction);
+    hash.or_else(|_| text.parse().map(Claimed::Number)).context("expected a hash of 32 bytes, or a number")
+}
+
 impl Args {
     /// That of a command which keeps its transactions in an outbox.
     fn payer(&self) -> Option<&Signer> {
@@ -251,7 +263,9 @@ fn dispatch(args: Args) -> Result<()> {
             println!("{hash}");
             eprintln!("Give that hash to `flotilla bridge claim` after the next checkpoint's delay.");
         }
-        Args::Claim { hash, take_back, signer, source } => claim(hash, take_back, source.open(&signer)?)?,
+        Args::Claim { claimed, take_back, signer, source } => {
+            claim(claimed, take_back, source.open(&signer)?)?
+        }
         Args::Recovery(args) => recovery::run(args)?,
         Args::Refund { message, signer, source } => {
             let (deployment, key) = source.open(&signer)?;
@@ -288,10 +302,34 @@ fn guard(dir: &ClusterDir) -> Result<()> {
     }
 }
 
+/// Only its record ties a hash to a withdrawal. With that gone, the key's own that are unclaimed stand in.
+fn withdrawals(claimed: Claimed, take_back: bool, deployment: &Deployment, key: &Key) -> Result<Vec<u64>> {
+    let gone = match claimed {
+        Claimed::Number(index) => return Ok(vec![index]),
+        Claimed::Transaction(hash) => match deployment.withdrawals_of(hash) {
+            Err(gone @ flotilla_bridge::Error::RecordGone(..)) => gone,
+            found => return Ok(found?),
+        },
+    };
+    eprintln!(
+        "{gone}. Looking for every unclaimed withdrawal that this key signed or receives, though that transaction may be none of them."
+    );
+    let own = deployment.unclaimed_of(key.address())?;
+    ensure!(
+        !own.is_empty(),
+        "{gone}, and this key has no unclaimed withdrawal. Give the withdrawal's number"
+    );
+    ensure!(
+        !take_back,
+        "{gone}. Give the number of the withdrawal to take back: this key's unclaimed ones are {own:?}"
+    );
+    Ok(own)
+}
+
 /// One withdrawal that fails does not hold up the others.
-fn claim(hash: TxHash, take_back: bool, (deployment, key): (Deployment, Key)) -> Result<()> {
+fn claim(claimed: Claimed, take_back: bool, (deployment, key): (Deployment, Key)) -> Result<()> {
     let mut failures = Vec::new();
-    for index in deployment.withdrawals_of(hash)? {
+    for index in withdrawals(claimed, take_back, &deployment, &key)? {
         let outcome = if take_back {
             deployment.reclaim(&key, index)
         } else {
