@@ -15,6 +15,8 @@ use std::{
 
 /// Five of Ethereum's slots.
 const MOST_LAG: Duration = Duration::from_secs(60);
+/// For what can be done again. It leaves room for this machine's clock to be wrong.
+const MOST_AGE: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Deserialize)]
 pub(crate) struct Header {
@@ -32,24 +34,28 @@ impl Node {
         self.request("eth_getBlockByNumber", json!([at, false]))
     }
 
-    /// The node's newest block, once that has all that this process has sent.
+    /// The node's newest block, once that has all that this process has sent. A node that is syncing or old gives none.
     pub(crate) fn head(&self) -> Result<Header> {
+        self.head_within(MOST_AGE)
+    }
+
+    /// The same, for what cannot be undone.
+    pub(crate) fn present(&self) -> Result<Header> {
+        self.head_within(MOST_LAG)
+    }
+
+    fn head_within(&self, most_age: Duration) -> Result<Header> {
+        if self.request::<Value>("eth_syncing", json!([]))? != false {
+            return Err(Error::Syncing);
+        }
         let least = self.newest_receipt.load(Relaxed);
         let look = || match self.header(Latest)? {
             head if head.number < U64::from(least) => Err(Error::LacksBlock(least)),
             head => Ok(head),
         };
-        retrying(MOST_LAG, look, |error| matches!(error, Error::LacksBlock(_)))
-    }
-
-    /// The same, if the node keeps up with Ethereum.
-    pub(crate) fn present(&self) -> Result<Header> {
-        if self.request::<Value>("eth_syncing", json!([]))? != false {
-            return Err(Error::Syncing);
-        }
-        let head = self.head()?;
+        let head = retrying(MOST_LAG, look, |error| matches!(error, Error::LacksBlock(_)))?;
         let age = unix_time().saturating_sub(head.timestamp.to());
-        if age > MOST_LAG.as_secs() { Err(Error::Behind(age)) } else { Ok(head) }
+        if age > most_age.as_secs() { Err(Error::Behind(age)) } else { Ok(head) }
     }
 
     /// The number of the newest finalized block, and a head that is not behind it. While finality stalls, nodes drop that

@@ -6,7 +6,9 @@ use crate::{
     head::{Header, unix_time},
     queue::DEEP_S,
 };
+use alloy_eips::BlockNumberOrTag::Latest;
 use alloy_primitives::U256;
+use std::time::Duration;
 
 /// How late a checkpoint may be.
 const GRACE_S: u64 = 3 * 3600;
@@ -14,6 +16,12 @@ const GRACE_S: u64 = 3 * 3600;
 /// checkpoint take in the last payment.
 const NEAR_FREEZE_S: u64 = 5 * 86_400;
 const _: () = assert!(DEEP_S < NEAR_FREEZE_S);
+
+const LEAST_PAUSE_S: u64 = 2;
+/// One of Ethereum's slots.
+const BLOCK_S: u64 = 12;
+/// So much of Ethereum's time passes between readings of the portal, which take a dozen requests each.
+const READING_S: u64 = 120;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Leeway {
@@ -25,20 +33,62 @@ pub enum Leeway {
         /// How far the network may run ahead of that block.
         ahead_s: u64,
     },
+    /// No checkpoint can follow until the owner ends that.
+    Paused,
     Frozen,
 }
 
+/// Reads the [`Leeway`] at a rate that a provider's plan allows: a lease is hours long.
+pub struct Lookout {
+    deployment: Deployment,
+    /// The portal's delay, and Ethereum's time at the last reading.
+    last: Option<(u64, u64)>,
+}
+
+impl Lookout {
+    pub fn new(deployment: Deployment) -> Self {
+        Self { deployment, last: None }
+    }
+
+    /// How long to wait before the next look. Only a test chain's delay is short enough to matter.
+    pub fn pause(&self) -> Duration {
+        Duration::from_secs(self.last.map_or(0, |(delay, _)| delay).clamp(LEAST_PAUSE_S, BLOCK_S))
+    }
+
+    /// `None` until Ethereum has moved on far enough, so an older block never replaces a newer one's reading.
+    pub fn look(&mut self) -> Result<Option<Leeway>> {
+        let Self { deployment, last } = self;
+        let is_due = |head: Header| {
+            last.is_none_or(|(delay, at)| head.timestamp.to::<u64>() >= at + delay.min(READING_S))
+        };
+        if !is_due(deployment.ethereum.header(Latest)?) {
+            return Ok(None);
+        }
+        // Behind a balancer, this may be another node's.
+        let head = deployment.ethereum.head()?;
+        if !is_due(head) {
+            return Ok(None);
+        }
+        let delay =
+            last.map_or_else(|| deployment.portal_at(head, Portal::delayCall {}), |(delay, _)| Ok(delay))?;
+        let leeway = deployment.leeway(head, delay)?;
+        *last = Some((delay, head.timestamp.to()));
+        Ok(Some(leeway))
+    }
+}
+
 impl Deployment {
-    /// A node that is behind can only shorten it.
-    pub fn leeway(&self) -> Result<Leeway> {
-        let head = self.ethereum.head()?;
+    fn leeway(&self, head: Header, delay: u64) -> Result<Leeway> {
         if self.portal_at(head, Portal::isFrozenCall {})? {
             return Ok(Leeway::Frozen);
+        }
+        if self.portal_at(head, Portal::pausedCall {})? {
+            return Ok(Leeway::Paused);
         }
         // A waiting checkpoint may be false. The next is due to be posted after one delay, and to pay after another.
         let number = self.last_payable(head)?;
         let posted_at = self.portal_at(head, Portal::postedAtCall { number })?;
-        let ahead_s = 2 * self.portal_at(head, Portal::delayCall {})? + GRACE_S;
+        let ahead_s = 2 * delay + GRACE_S;
         let late_at = posted_at + ahead_s;
         let end =
             self.unserved_since(head, number)?.map_or(late_at, |since| late_at.min(since + NEAR_FREEZE_S));

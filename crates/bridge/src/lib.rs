@@ -47,7 +47,7 @@ pub use head::unix_time;
 pub use history::{Followed, History};
 pub use imports::Imports;
 pub use key::Key;
-pub use lateness::Leeway;
+pub use lateness::{Leeway, Lookout};
 pub use outbox::Outbox;
 pub use relayer::relay;
 pub use rotation::Change;

@@ -34,9 +34,9 @@ impl Curfew {
     pub(crate) fn notice(self) -> Option<&'static str> {
         match self {
             Self::Off | Self::After(_) => None,
-            Self::BridgeOnly => {
-                Some("the bridge's checkpoints are late, so it takes only deliveries and withdrawals")
-            }
+            Self::BridgeOnly => Some(
+                "the bridge's checkpoints are late or paused, so it takes only deliveries and withdrawals",
+            ),
             Self::Total => Some("the bridge's portal is frozen, so it takes no transaction"),
         }
     }

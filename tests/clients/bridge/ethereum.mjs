@@ -2,7 +2,6 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
 import { copyFileSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { afterEach, test } from "node:test";
@@ -12,7 +11,7 @@ import { call } from "../contracts.mjs";
 import { FAUCET, GATEWAY, compile, connect, eventually, rpc } from "../support.mjs";
 import { survivesFaults } from "./faults.mjs";
 import { forge } from "./forge.mjs";
-import { ATTESTERS, BINARY, COIN, DIR, accountOf, allDelivered, anvil, attested, balance, bridge, config, deposit, ethereum, flotilla, messages, mined, newKey, ownerKey, portal, without } from "./network.mjs";
+import { ATTESTERS, COIN, DIR, accountOf, allDelivered, anvil, attested, balance, bridge, config, deposit, ethereum, flotilla, messages, mined, newKey, ownerKey, portal, without } from "./network.mjs";
 import { PROVIDER, linkTo, provider } from "./provider.mjs";
 import { answers } from "./spares.mjs";
 import { checkpoint, pass, refusesPayments, takesPayments } from "./waits.mjs";
@@ -180,9 +179,9 @@ test("while checkpoints are hours late, the network takes only deliveries and wi
     await pass(2 * HOUR);
     await eventually(async () => (await metric("checkpoint_age_seconds")) >= 2 * HOUR);
     assert.ok(await takesPayments());
-    await portal.write("pause", []);
     await pass(2 * HOUR);
     await eventually(refusesPayments);
+    await portal.write("pause", []);
   });
   await allDelivered();
   await flotilla("bridge", "withdraw", "--chain", 2, "--amount", 5, ...flags);
@@ -194,6 +193,15 @@ test("while checkpoints are hours late, the network takes only deliveries and wi
   await portal.write("unpause", []);
   await eventually(takesPayments);
   await eventually(async () => !/curfew/.test(await status()));
+});
+
+test("a pause of the portal stops payments", async () => {
+  await checkpointed();
+  await eventually(takesPayments);
+  await portal.write("pause", []);
+  await eventually(refusesPayments);
+  await portal.write("unpause", []);
+  await eventually(takesPayments);
 });
 
 test("attesters sign no checkpoint while the portal is paused", async () => {
@@ -249,7 +257,7 @@ test("after a rotation the new key counts on both sides, and the old on neither"
   });
 });
 
-test("a relayer that stays dead voids no payment", async (t) => {
+test("a relayer that stays dead voids no payment", async () => {
   const [payer, payee] = [await newKey(), await newKey()];
   await deposit(COIN, parseEther("1"), 3, payer.address);
   await checkpointed(await portal.read("queueLength"));
@@ -279,9 +287,5 @@ test("a relayer that stays dead voids no payment", async (t) => {
     assert.equal(await paid("escape", "--chain", 3, ...payee.flags), 9n);
     assert.equal(await paid("refund", number, ...payer.flags), 77n);
     await eventually(() => flotilla("bridge", "withdraw", "--chain", 3, "--amount", 1, ...payer.flags).then(() => false, ({ stderr }) => /paused/.test(stderr)));
-
-    const guard = spawn(BINARY, ["bridge", "guard", "--dir", DIR], { stdio: "ignore" });
-    t.after(() => guard.kill());
-    await eventually(async () => (await rpc(1, "flotilla_getStatus")).paused);
   });
 });

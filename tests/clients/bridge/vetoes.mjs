@@ -174,6 +174,31 @@ test("a builder that cannot read Ethereum takes payments only on the lease that 
   }
   await restartBuilders(async () => {});
   await eventually(() => takesPayments().catch(() => false));
+
+  await t.test("a builder asks Ethereum's node seldom, and takes one that is syncing or old for silent", async (t) => {
+    const saved = readFileSync(file);
+    t.after(() => writeFileSync(file, saved));
+    let [state, requests] = ["well", /** @type {string[]} */ ([])];
+    // Either kind shows a frozen portal.
+    const node = await faultyNode(t, async (method, params) => {
+      requests.push(method);
+      if (state === "well") return undefined;
+      if (method === "eth_syncing") return state === "syncing" && { highestBlock: "0xffffff" };
+      if (method === "eth_call") return toHex(1, { size: 32 });
+      return state === "old" ? { ...(await anvil(method, ...params)), timestamp: toHex(Math.floor(Date.now() / 1000) - 4 * DELAY) } : undefined;
+    });
+    writeFileSync(file, JSON.stringify({ ...config, ethereum: node }));
+    for (state of ["syncing", "old", "well"]) {
+      await restartBuilders(async () => {});
+      requests = [];
+      await eventually(() => requests.filter((method) => method === "eth_getBlockByNumber").length >= 4);
+      await eventually(() => takesPayments().catch(() => false));
+    }
+    requests = [];
+    await sleep(10_000);
+    assert.ok(requests.length < 40, `${requests}`);
+  });
+
   await restartBuilders(async (name) => {
     rmSync(`${DIR}/data/${name}/curfew.json`);
     const saved = readFileSync(file);

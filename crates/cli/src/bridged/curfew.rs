@@ -3,14 +3,13 @@
 
 use crate::{cluster_dir::ClusterDir, files};
 use anyhow::{Context, Result};
-use flotilla_bridge::{Deployment, Leeway, unix_time};
+use flotilla_bridge::{Deployment, Leeway, Lookout, unix_time};
 use flotilla_builder::Curfew;
 use flotilla_protocol::{Params, Slot};
 use serde::{Deserialize, Serialize};
-use std::{mem::discriminant, path::Path, thread, time::Duration};
+use std::{mem::discriminant, path::Path, thread};
 use tokio::sync::watch::{Receiver, channel};
 
-const INTERVAL: Duration = Duration::from_secs(2);
 const VERSION: u8 = 1;
 
 /// It is saved, which lets a builder start while Ethereum's node is down. Losing it only costs that.
@@ -34,6 +33,7 @@ impl Lease {
                     ..ended
                 }
             }
+            Leeway::Paused => ended,
             Leeway::Frozen => Self { is_frozen: true, ..ended },
         }
     }
@@ -51,7 +51,7 @@ pub fn watch(dir: &ClusterDir, data_dir: &Path) -> Result<Receiver<Curfew>> {
     if !super::is_declared(dir)? {
         return Ok(channel(Curfew::Off).1);
     }
-    let deployment = Deployment::new(super::config(dir).context("this network has a bridge")?);
+    let mut lookout = Lookout::new(Deployment::new(super::config(dir).context("this network has a bridge")?));
     let (file, params) = (data_dir.join("curfew.json"), dir.cluster()?.params);
     let mut lease =
         files::read_json::<Lease>(&file).ok().filter(|it| it.version == VERSION).unwrap_or_default();
@@ -59,17 +59,15 @@ pub fn watch(dir: &ClusterDir, data_dir: &Path) -> Result<Receiver<Curfew>> {
     thread::Builder::new().name("curfew".into()).spawn(move || {
         while !sender.is_closed() {
             let before = lease;
-            lease = deployment
-                .leeway()
-                .inspect_err(|error| tracing::warn!(%error, "cannot read the portal"))
-                .map_or(before, |leeway| Lease::of(leeway, &params));
+            let leeway = lookout.look().inspect_err(|error| tracing::warn!(%error, "cannot read the portal"));
+            lease = leeway.ok().flatten().map_or(before, |leeway| Lease::of(leeway, &params));
             let now = lease.curfew(unix_time());
             match (discriminant(&sender.send_replace(now)) != discriminant(&now)).then_some(now) {
                 Some(Curfew::Off | Curfew::After(_)) => {
                     tracing::info!("the bridge's checkpoints are on time")
                 }
                 Some(Curfew::BridgeOnly) => tracing::error!(
-                    "the bridge's checkpoints are late, so only deliveries and withdrawals are taken"
+                    "the bridge's checkpoints are late or paused, so only deliveries and withdrawals are taken"
                 ),
                 Some(Curfew::Total) => tracing::error!("the portal is frozen, so no transaction is taken"),
                 None => {}
@@ -79,7 +77,7 @@ pub fn watch(dir: &ClusterDir, data_dir: &Path) -> Result<Receiver<Curfew>> {
             {
                 tracing::warn!("{error:#}");
             }
-            thread::sleep(INTERVAL);
+            thread::sleep(lookout.pause());
         }
     })?;
     Ok(receiver)

@@ -9,7 +9,6 @@ use crate::{
     bridged::{self, read_hex},
     cluster_dir::ClusterDir,
     local,
-    operator::Operator,
 };
 use alloy_primitives::{Address, TxHash, U64, U256};
 use anyhow::{Context, Result, ensure};
@@ -17,9 +16,8 @@ use archived::FromArchive;
 use flotilla_bridge::{COIN, Config, Deployment, Key, Network, Node, Outbox, Terms, Version};
 use flotilla_protocol::{Chain, MAX_CHAINS};
 use serde_json::json;
-use std::{path::PathBuf, thread, time::Duration};
+use std::path::PathBuf;
 
-const GUARD_INTERVAL: Duration = Duration::from_secs(3);
 /// Of anvil and Hardhat's node.
 const TEST_CHAIN_ID: u64 = 31_337;
 /// Half of it is left for a veto to be mined.
@@ -37,11 +35,6 @@ pub enum Args {
     Relay(Signer),
     /// Replace up to two attesters, or the trustee. Three attesters approve, and then the owner gives 14 days' notice
     Rotate(rotate::Args),
-    /// Record a freeze as the operator's pause. Builders refuse all sends then anyway. This needs the operator's key
-    Guard {
-        #[command(flatten)]
-        dir: ClusterDir,
-    },
     /// Send ETH or a listed token from Ethereum to a chain, and wait until Ethereum has finalized that
     Deposit(Transfer),
     /// Send coin or a bridged token from a chain to Ethereum, where `claim` collects it
@@ -186,11 +179,7 @@ impl Args {
             Self::Deposit(transfer) | Self::Withdraw { transfer, .. } => Some(&transfer.asset.signer),
             Self::Escape { asset, .. } => Some(&asset.signer),
             Self::Recovery(args) => Some(args.signer()),
-            Self::Attest(_)
-            | Self::CheckImport(_)
-            | Self::Relay(_)
-            | Self::Guard { .. }
-            | Self::Anvil { .. } => None,
+            Self::Attest(_) | Self::CheckImport(_) | Self::Relay(_) | Self::Anvil { .. } => None,
         }
     }
 }
@@ -241,7 +230,6 @@ fn dispatch(args: Args) -> Result<()> {
             flotilla_bridge::relay(&deployment, &key)
         }
         Args::Rotate(args) => rotate::run(args)?,
-        Args::Guard { dir } => guard(&dir)?,
         Args::Deposit(transfer) => {
             let (deployment, key) = transfer.asset.signer.open()?;
             eprintln!("This waits until Ethereum has finalized the deposit, which takes about 15 minutes.");
@@ -278,28 +266,6 @@ fn dispatch(args: Args) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// It pauses once, so the operator can still resume.
-fn guard(dir: &ClusterDir) -> Result<()> {
-    let deployment = Deployment::new(bridged::config(dir)?);
-    // A missing key must show now, and not at a freeze.
-    crate::block_on(async { Operator::open(dir).map(drop) })?;
-    let pause_if_frozen = || {
-        let is_frozen = deployment.is_frozen()?;
-        if is_frozen {
-            bridged::own_deployment(dir)?;
-            crate::block_on(super::params::set_paused(dir.clone(), true))?;
-        }
-        anyhow::Ok(is_frozen)
-    };
-    while !pause_if_frozen().inspect_err(|error| tracing::warn!("cannot guard: {error:#}")).unwrap_or(false) {
-        thread::sleep(GUARD_INTERVAL);
-    }
-    tracing::error!("the portal is frozen, so the network is now paused");
-    loop {
-        thread::park();
-    }
 }
 
 /// Only its record ties a hash to a withdrawal. With that gone, the key's own that are unclaimed stand in.
