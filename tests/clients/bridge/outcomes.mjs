@@ -93,3 +93,23 @@ test("a forced withdrawal is posted again if a reorg of Ethereum drops it", asyn
   assert.equal((await rpc(1, "eth_getTransactionReceipt", await forcing)).status, "0x1");
   assert.ok((await balance(1, COIN, address)) < parseEther("1"));
 });
+
+test("a relayer pays a credit again if a restore has given up its payment", async (t) => {
+  const to = (await connect(1, FAUCET).sendTransactionSync({ data: "0x60015ff3" })).contractAddress ?? assert.fail();
+  const asked = call(bridge, "credits", await portal.read("queueLength")).data;
+  // Until the restore, this gateway shows a history with other hashes, in which the credit is paid.
+  let [isRestored, hasLooked] = [false, false];
+  const gateway = await faultyNode(t, async (method, params) => {
+    if (isRestored) return undefined;
+    if (method === "flotilla_getSlot") return { ...(await rpc(1, method, ...params)), hash: toHex(1, { size: 32 }) };
+    if (method !== "eth_call" || params[0].data !== asked) return undefined;
+    hasLooked = true;
+    return toHex(0, { size: 160 });
+  }, gatewayAt);
+  await without(["relayer"], async () => {}, ["--gateway", gateway]);
+  await deposit(COIN, 8n, 1, to);
+  await eventually(() => hasLooked);
+  assert.equal(await balance(1, COIN, to), 0n);
+  isRestored = true;
+  await eventually(() => balance(1, COIN, to));
+});
