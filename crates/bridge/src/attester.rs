@@ -2,7 +2,7 @@
 //!
 //! | GET | Reply |
 //! |---|---|
-//! | `/slot` | The newest final slot that it has verified |
+//! | `/slot` | The newest final slot that it has verified, and may sign |
 //! | `/record` | The newest slot that it can come to sign while no node runs, and its record's hash |
 //! | `/message/<hash>` | The message that led to this hash of the queue, after the hash before it, or null |
 //! | `/metrics` | What its [`Watch`] has seen |
@@ -11,14 +11,13 @@
 //! | `/checkpoint/<slot>` | An [`Attestation`] of that slot's checkpoint, for the portal's present round |
 
 use crate::{
-    Backing, Deployment, Error, History, Key, Result,
+    Archiving, Backing, Deployment, Error, History, Key, Result,
     abi::{Bridge, Checkpoint, Portal, queue_digest},
     owed::Progress,
     quorum::Attestation,
     turns::Turns,
     watch::Watch,
 };
-use alloy_primitives::B256;
 use alloy_sol_types::SolValue;
 use axum::{
     Extension, Router,
@@ -40,6 +39,8 @@ pub struct Attester {
     /// Only its Ethereum side is asked.
     pub deployment: Deployment,
     pub history: Arc<dyn History>,
+    /// Unless its history waits for the archive by itself, or the network has none.
+    pub archiving: Option<Archiving>,
     pub params: Params,
     pub key: Key,
     pub backing: Backing,
@@ -68,7 +69,7 @@ impl Attester {
                 "/veto",
                 get(move || std::future::ready(json!(*objector.verdict.signature.lock()).to_string())),
             )
-            .route("/record", get(|desk, client| answer(desk, client, Self::record)))
+            .route("/record", get(|desk, client| answer(desk, client, Self::furthest)))
             .with_state(Desk::new(&attester, 1))
             .route(
                 "/message/{hash}",
@@ -76,7 +77,7 @@ impl Attester {
                     answer(desk, client, move |it| Ok(it.deployment.kept_link(hash)))
                 }),
             )
-            .route("/slot", get(|desk, client| answer(desk, client, Self::newest)))
+            .route("/slot", get(|desk, client| answer(desk, client, |it| Ok(it.signable()?.slot))))
             .with_state(Desk::new(&attester, THREADS))
             .route(
                 "/queue/{count}",
@@ -87,10 +88,6 @@ impl Attester {
             .with_state(Desk::new(&attester, 1))
     }
 
-    fn newest(&self) -> Result<Slot> {
-        Ok(self.history.newest()?.slot)
-    }
-
     /// In seconds, from the slot's end to the start of the newest. So an outage alone makes no slot old.
     pub(crate) fn age(&self, slot: Slot) -> Result<u64> {
         let newest = self.history.newest()?;
@@ -98,10 +95,6 @@ impl Attester {
             return Ok(0);
         }
         Ok(newest.timestamp.saturating_sub(self.history.slot(slot + 1)?.timestamp))
-    }
-
-    fn record(&self) -> Result<(Slot, B256)> {
-        self.history.furthest()
     }
 
     /// What a final slot's checkpoint is if no exit is owed.
@@ -123,7 +116,7 @@ impl Attester {
 
     /// Whether its history has the checkpoint. `served` is left out, since attesters may excuse different exits.
     pub(crate) fn has_checkpoint(&self, posted: &Checkpoint) -> Result<bool> {
-        if posted.slot > self.newest()? {
+        if posted.slot > self.history.newest()?.slot {
             return Err(Error::Unreached(posted.slot));
         }
         let own = Checkpoint { served: posted.served, ..self.checkpoint_of(posted.slot)? };
@@ -151,6 +144,9 @@ impl Attester {
             _ => {}
         }
         let mut checkpoint = self.checkpoint_of(slot)?;
+        if slot > self.signable()?.slot {
+            return Err(Error::Unarchived(slot));
+        }
         let delivered = checkpoint.delivered;
         if checkpoint.queue_hash != deployment.queue_hash(head, delivered)? {
             return Err(Error::OtherQueue);

@@ -2,6 +2,7 @@
 
 mod abi;
 mod archived;
+mod archiving;
 mod attester;
 mod audit;
 mod backing;
@@ -36,6 +37,7 @@ mod watch;
 
 pub use abi::{BRIDGE, COIN, HOME, RESERVE};
 pub use archived::Archived;
+pub use archiving::Archiving;
 pub use attester::Attester;
 pub use audit::{Audit, Custody, Witnesses};
 pub use backing::Backing;
@@ -154,6 +156,8 @@ pub enum Error {
     NoNominations,
     #[error("this attester has not reached slot {0}")]
     Unreached(Slot),
+    #[error("this attester has not reached slot {0} in the archive, so a restore might lack it")]
+    Unarchived(Slot),
     #[error("{0} is not one of the portal's attesters")]
     NotAttester(Address),
     #[error("{0}")]

@@ -46,8 +46,7 @@ impl Watch {
         let (mut kept, mut expected, mut agreed) = (B256::ZERO, None, 0);
         thread::scope(|scope| {
             scope.spawn(|| repeat("keep the queue's messages", || keep_messages(deployment, &mut kept)));
-            let date =
-                || attester.history.newest().map(|newest| self.slot_time.store(newest.timestamp, Relaxed));
+            let date = || attester.signable().map(|newest| self.slot_time.store(newest.timestamp, Relaxed));
             scope.spawn(move || repeat("read its newest slot", date));
             if attester.history.needs_notice() {
                 scope.spawn(|| {
@@ -61,9 +60,10 @@ impl Watch {
                     repeat("judge the waiting checkpoint", || attester.judge_waiting(&self.verdict))
                 });
                 // The network has stopped taking payments, and a dead relayer must not void its last ones.
-                let post = || match deployment.is_near_freeze()? {
-                    true => Relayer { deployment, key }.checkpoint().map(drop),
-                    false => Ok(()),
+                let post = || {
+                    let is_near = deployment.is_near_freeze()?;
+                    attester.archiving.iter().for_each(|it| it.is_near_freeze.store(is_near, Relaxed));
+                    is_near.then(|| Relayer { deployment, key }.checkpoint()).transpose().map(drop)
                 };
                 scope.spawn(move || repeat("post a checkpoint", post));
             }

@@ -3,7 +3,7 @@
 
 use crate::Result;
 use flotilla_archive::Archive;
-use flotilla_protocol::RecordHeader;
+use flotilla_protocol::{RecordHash, RecordHeader, Slot};
 use std::sync::Arc;
 use tokio::runtime::Handle;
 
@@ -16,6 +16,14 @@ pub struct Horizon {
 }
 
 impl Horizon {
+    /// That of the first archive's record, if it has one.
+    pub fn hash_of(&self, slot: Slot) -> Result<Option<RecordHash>> {
+        match self.runtime.block_on(self.archives[0].info(slot)) {
+            Err(error) if error.is_not_found() => Ok(None),
+            info => Ok(Some(info?.header.hash())),
+        }
+    }
+
     /// The newest archived record, or this one if none is later. `None` unless a few headers lead from this one to it.
     pub fn after(&self, mut last: Arc<RecordHeader>) -> Result<Option<Arc<RecordHeader>>> {
         self.runtime.block_on(async {

@@ -5,12 +5,12 @@ import assert from "node:assert/strict";
 import { cpSync, existsSync, readFileSync, readdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { maxUint256 } from "viem";
+import { maxUint256, toHex } from "viem";
 import { call, declaring } from "../contracts.mjs";
 import { FAUCET, GATEWAY, chainId, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
 import { ATTESTERS, COIN, DIR, Token, allDelivered, anvil, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, kill, listToken, newKey, portal } from "./network.mjs";
-import { another, answers, get } from "./spares.mjs";
+import { another, answers, get, sparePort } from "./spares.mjs";
 import { checkpoint, wait } from "./waits.mjs";
 
 /** @param {number} slot */
@@ -92,6 +92,28 @@ export function testUnarchived({ token, archive, exports }) {
     give(6);
     await answers(`${url}/record`, /^\[7,/);
     assert.equal(await get(`${url}/slot`), "3");
+  });
+
+  test("an attester with a follower signs only what the archive has, until a freeze is near", async (t) => {
+    const { copy, give } = await emptyCopy("followed");
+    give(1, 2, 3, 5);
+    // This node shows no checkpoint, and so a first message that is unserved.
+    let days = 0;
+    const node = await faultyNode(t, async (method, params) => {
+      if (method === "eth_call") return params[0].data === call(portal, "lastCheckpoint").data ? toHex(0, { size: 32 }) : undefined;
+      if (method !== "eth_getBlockByNumber") return undefined;
+      const block = await anvil(method, ...params);
+      return { ...block, timestamp: toHex(Number(block.timestamp) + days * 86_400) };
+    });
+    const dir = dirWith("followed-dir", "archive", `file://${copy}?id=${readFileSync(join(copy, "id"), "utf8").trim()}`);
+    const url = await another(t, "follower", "--follower-port", `${sparePort()}`, "--dir", dir, "--ethereum", node);
+    await answers(`${url}/checkpoint/12`, /in the archive/);
+    assert.equal(await get(`${url}/slot`), "3");
+    assert.match(await get(`${url}/record`), /^\[3,/);
+    give(4);
+    assert.match(await get(`${url}/checkpoint/5`), /signature/);
+    days = 5;
+    await answers(`${url}/checkpoint/12`, /signature/);
   });
 
   test("while its gateway is silent, an attester signs only what the config's publisher has", async (t) => {

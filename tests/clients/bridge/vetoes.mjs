@@ -133,7 +133,13 @@ test("with two attesters stuck behind, the relayer posts a slot that they have, 
     const [posted] = await checkpoint();
     for (const number of [3, 4]) await eventually(async () => (await slotOf(number)) > posted);
     await without(ATTESTERS.slice(3), async () => {}, ["--gateway", await faultyNode(t, () => assert.fail())]);
-    common = Math.max(await slotOf(3), await slotOf(4));
+    /** Its follower's newest, which the archive soon has too. @param {number} number */
+    async function lastSlotOf(number) {
+      await slotOf(number);
+      const slot = Number((await ask(`http://127.0.0.1:${Number(new URL(config.attesters[number]).port) + 10}/chain/1`, "flotilla_getSlot", "finalized")).result.slot);
+      return eventually(async () => (await slotOf(number)) === slot && slot);
+    }
+    common = Math.max(await lastSlotOf(3), await lastSlotOf(4));
     await eventually(() => attested(`checkpoint/${common + 1}`));
     await pass(DELAY);
   });

@@ -12,7 +12,9 @@ use crate::{
 };
 use anyhow::{Context, Result, ensure};
 use flotilla_archive::{Archive, S3Keys};
-use flotilla_bridge::{Attester, Audit, Custody, Deployment, Followed, History, Imports, Witnesses};
+use flotilla_bridge::{
+    Archiving, Attester, Audit, Custody, Deployment, Followed, History, Imports, Witnesses,
+};
 use flotilla_exports::{Exports, Feed, Horizon, Past, Tip, genesis_roots};
 use flotilla_follower::{Follower, Scope, Store};
 use flotilla_protocol::{Chain, Params};
@@ -96,14 +98,25 @@ pub async fn run(args: Args) -> Result<()> {
     let signatures = listen(args.port).await?;
     let is_test_network = signer.dir.population()?.is_some();
     let backing = bridged::backing(&signer.dir.genesis()?, &cluster, is_test_network, Some(data_dir))?;
+    let followed = args.follower_port.and_then(|_| Archive::of(&cluster).transpose()).transpose()?;
+    let archiving =
+        followed.map(|it| Archiving::new(Horizon { archives: vec![it], runtime: Handle::current() }));
     let (gateway, params) = (config.gateway.clone(), cluster.params);
     let deployment = Deployment::new(config).keeping_messages(data_dir.join("messages"));
     let (history, running) = match (&args.exports, args.follower_port) {
         (Some(url), _) => block_in_place(|| audit(&args, url, &deployment, &params, gateway))?,
         (None, port) => follow(&args, listen(port.context("give --exports")?).await?, &params, gateway)?,
     };
-    let attester =
-        Attester { backing, deployment, history, params, key, excused: args.excuse, objects: args.veto_all };
+    let attester = Attester {
+        backing,
+        deployment,
+        history,
+        archiving,
+        params,
+        key,
+        excused: args.excuse,
+        objects: args.veto_all,
+    };
     tokio::select! {
         failed = running => failed,
         never = flotilla_gateway::serve_bounded(signatures, Attester::CONNECTIONS, attester.routes()) => match never {},
