@@ -78,7 +78,10 @@ export function testStateless({ s3, dump, key, planted }) {
     writeFileSync(join(dir, "genesis.json"), JSON.stringify({ ...genesis, alloc: {}, chainAlloc: { 1: Object.fromEntries(kept) } }));
     const flags = ["--dir", dir, "--data-dir", dir];
     await flotilla("bridge", "check-import", dump, "--chain", 2, ...flags);
-    during(t, "bridge", "attest", ...flags, "--key", file, "--port", `${port}`, ...exports);
+    const attest = ["bridge", "attest", ...flags, "--key", file, "--port", `${port}`, ...exports];
+    // This is no test network, so its attesters need a copy of their own.
+    for (const more of [[], ["--archive", s3("archive")]]) await assert.rejects(flotilla(...attest, ...more), /operator cannot delete/);
+    during(t, ...attest, "--trust-operators-archive");
     await answers(`http://127.0.0.1:${port}/queue/0`, /add up to 1500000000000000200 wei, but the portal backs only/);
 
     genesis.imported[2].supply = "0x0";

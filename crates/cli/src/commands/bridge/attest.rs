@@ -11,13 +11,13 @@ use crate::{
     scratch,
 };
 use anyhow::{Context, Result, ensure};
-use flotilla_archive::{Archive, S3Keys};
+use flotilla_archive::{Archive, Location, S3Keys};
 use flotilla_bridge::{
     Archiving, Attester, Audit, Custody, Deployment, Followed, History, Imports, Witnesses,
 };
 use flotilla_exports::{Exports, Feed, Horizon, Past, Tip, genesis_roots};
 use flotilla_follower::{Follower, Scope, Store};
-use flotilla_protocol::{Chain, Params};
+use flotilla_protocol::{Chain, Params, cluster::Cluster};
 use futures::{FutureExt, future::LocalBoxFuture};
 use std::{
     net::{IpAddr, SocketAddr},
@@ -47,9 +47,12 @@ pub struct Args {
     /// At the first start, trust the portal's last payable checkpoint and go on from there, and not from genesis
     #[arg(long, requires = "exports", conflicts_with = "follower_port")]
     from_checkpoint: bool,
-    /// Sign only slots that this copy of the archive has. It must have any imported chains too [default: the archives in DIR/config.toml]
+    /// Sign only slots that this copy of the archive has, which the operator cannot delete. It must have any imported chains too [default for a test network: the archives in DIR/config.toml]
     #[arg(long, value_name = "URL", requires = "exports", conflicts_with = "follower_port")]
     archive: Option<String>,
+    /// Rely on the operator's own archive, though deleting that would leave users no escape
+    #[arg(long, requires = "exports", conflicts_with = "follower_port")]
+    trust_operators_archive: bool,
     /// Make the whole state from the archive this often, and stop signing if that fails for as long again
     #[arg(long, value_name = "DAYS", default_value_t = 7.0, value_parser = publish::days)]
     check_days: f64,
@@ -97,6 +100,14 @@ pub async fn run(args: Args) -> Result<()> {
     let listen = |port| follow::listen(SocketAddr::new(*host, port));
     let signatures = listen(args.port).await?;
     let is_test_network = signer.dir.population()?.is_some();
+    ensure!(
+        args.exports.is_none()
+            || is_test_network
+            || args.trust_operators_archive
+            || has_own_copy(&args, &cluster)?,
+        "give --archive a copy of the archive that the network's operator cannot delete, and that config.toml does not \
+         name. Users need one to escape. To rely on the operator anyway, pass --trust-operators-archive"
+    );
     let backing = bridged::backing(&signer.dir.genesis()?, &cluster, is_test_network, Some(data_dir))?;
     let followed = args.follower_port.and_then(|_| Archive::of(&cluster).transpose()).transpose()?;
     let archiving =
@@ -121,6 +132,11 @@ pub async fn run(args: Args) -> Result<()> {
         failed = running => failed,
         never = flotilla_gateway::serve_bounded(signatures, Attester::CONNECTIONS, attester.routes()) => match never {},
     }
+}
+
+fn has_own_copy(args: &Args, cluster: &Cluster) -> Result<bool> {
+    let Some(copy) = args.archive.as_deref().map(Location::parse).transpose()? else { return Ok(false) };
+    Ok(!Location::parse_all(&cluster.archives)?.iter().any(|operators| operators.is_same_place(&copy)))
 }
 
 fn audit(
