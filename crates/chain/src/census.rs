@@ -6,7 +6,7 @@
 use crate::{history::History, in_thread};
 use flotilla_log::{LogClient, LogError};
 use flotilla_net::{Network, Router};
-use flotilla_protocol::request;
+use flotilla_protocol::{Shard, request};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,7 @@ pub struct Census {
     /// The placement's version, and each node's tenure.
     pub tenures: Vec<u64>,
     pub objects: BTreeSet<String>,
+    pub shards: BTreeSet<Shard>,
 }
 
 impl Census {
@@ -77,6 +78,7 @@ impl Census {
         }));
         let answers = answers.await?;
         let tenures = [placement.version].into_iter().chain(answers.iter().map(|it| it.tenure)).collect();
-        Ok(Self { tenures, objects: answers.into_iter().flat_map(|it| it.objects).collect() })
+        let shards = placement.holders.iter().flat_map(|it| it.shards.iter().copied()).collect();
+        Ok(Self { tenures, shards, objects: answers.into_iter().flat_map(|it| it.objects).collect() })
     }
 }

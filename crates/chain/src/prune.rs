@@ -1,7 +1,6 @@
 //! Deletes old snapshots, and the state and index that no other snapshot or chain node names, while the network runs.
 //!
-//! 1. Each shard's snapshots are deleted from before its newest [`KEPT`] whole ones, but for as many that an escape would
-//!    start from.
+//! 1. Each shard's snapshots are deleted, but for the [`KEPT`] whole ones that each [`Reader`] would start from.
 //! 2. What nothing names is [retired](flotilla_archive::retired_name). From then on a writer makes a new copy.
 //! 3. Two more [censuses](Census) show what was taken on before that. If they have the same tenures, no manifest was on
 //!    its way between nodes when the first ended, so the first lacks none.
@@ -12,13 +11,16 @@
 
 use crate::{
     census::{Census, CensusError},
+    holds,
     salvage::{Soundness, check_snapshot, read_snapshot},
-    snapshot::{SNAPSHOTS, shard_of_folder, snapshot_belongs_to, snapshot_folder, snapshot_slots},
+    snapshot::{
+        SNAPSHOTS, shard_of_folder, snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources,
+    },
 };
 use flotilla_archive::{Archive, ArchiveError, retired_name};
 use flotilla_protocol::{Shard, Slot};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The second is for when the newest turns out wrong.
 const KEPT: usize = 2;
@@ -33,25 +35,41 @@ pub enum PruneError {
     Census(#[from] CensusError),
     #[error("shards/snapshots/{0} is no shard's folder, and may name objects that are needed")]
     UnknownFolder(String),
+    #[error("shards/{0} is not named as a hold is, and may hold snapshots that are needed")]
+    UnknownHold(String),
     #[error("a chain node restarted or its shards changed meanwhile, so run this again")]
     Disturbed,
 }
 
 type Result<T> = std::result::Result<T, PruneError>;
 
-/// How many were deleted, or would be.
+/// Whoever makes a state from snapshots and the records after them.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reader {
+    Restore,
+    Escape,
+    /// As it describes itself, and the folder of its [holds](holds).
+    Holder {
+        name: String,
+        folder: String,
+    },
+}
+
 #[derive(Debug, PartialEq)]
 pub struct Pruned {
+    /// How many were deleted, or would be.
     pub snapshots: usize,
     pub objects: usize,
+    /// The oldest record that each needs.
+    pub readers: Vec<(Reader, Slot)>,
 }
 
 /// No other process may be pruning as this `runner`. It takes over any claim that one has left. `escapes_at` is the
-/// slot of a bridge's last payable checkpoint, or 0.
+/// slot of a bridge's last payable checkpoint.
 pub async fn prune(
     archive: &Archive,
     runner: &str,
-    escapes_at: Slot,
+    escapes_at: Option<Slot>,
     census: impl AsyncFn() -> std::result::Result<Census, CensusError>,
     is_dry_run: bool,
 ) -> Result<Pruned> {
@@ -68,12 +86,25 @@ pub async fn prune(
 
 async fn sweep(
     archive: &Archive,
-    escapes_at: Slot,
+    escapes_at: Option<Slot>,
     census: impl AsyncFn() -> std::result::Result<Census, CensusError>,
     is_dry_run: bool,
 ) -> Result<Pruned> {
     let mut candidates = objects_in(archive, str::to_owned).await?;
-    let (needs, outdated) = (census().await?.objects, outdated_snapshots(archive, escapes_at).await?);
+    let (Census { objects: needs, shards, .. }, holds) = (census().await?, holds::latest(archive).await?);
+    let mut readers = vec![(Reader::Restore, Slot::MAX)];
+    readers.extend(escapes_at.map(|slot| (Reader::Escape, slot)));
+    readers.extend(
+        holds
+            .iter()
+            .map(|it| (Reader::Holder { name: it.reader.clone(), folder: it.folder.clone() }, it.slot)),
+    );
+    let Sorted { outdated, first_records } =
+        sort_snapshots(archive, readers.iter().map(|(_, slot)| *slot)).await?;
+    for (_, slot) in &mut readers {
+        let first_of = |shard| snapshot_sources(shard).find_map(|source| first_records.get(&(source, *slot)));
+        *slot = shards.iter().map(|shard| first_of(*shard).copied().unwrap_or(1)).min().unwrap_or(1);
+    }
     let named = named_by_snapshots(archive, &outdated).await?;
     let is_idle = |name: &String| !needs.contains(name) && !named.contains(name);
     if is_dry_run {
@@ -81,9 +112,11 @@ async fn sweep(
         return Ok(Pruned {
             snapshots: outdated.len(),
             objects: candidates.into_iter().filter(is_idle).count(),
+            readers,
         });
     }
     each(&outdated, |name| archive.delete_object(name)).await?;
+    each(&holds.into_iter().flat_map(|it| it.outdated).collect(), |name| archive.delete_object(name)).await?;
     candidates.retain(is_idle);
     each(&candidates, |name| archive.retire_object(name)).await?;
 
@@ -95,7 +128,7 @@ async fn sweep(
     let named = named_by_snapshots(archive, &BTreeSet::new()).await?;
     retired.retain(|name| !needs.objects.contains(name) && !named.contains(name));
     each(&retired, async |name| archive.delete_object(&retired_name(name)).await).await?;
-    Ok(Pruned { snapshots: outdated.len(), objects: retired.len() })
+    Ok(Pruned { snapshots: outdated.len(), objects: retired.len(), readers })
 }
 
 async fn each<'a, F>(names: &'a BTreeSet<String>, change: impl Fn(&'a str) -> F) -> Result<()>
@@ -123,29 +156,58 @@ async fn snapshots(archive: &Archive) -> Result<Vec<(Shard, BTreeSet<String>)>> 
     Ok(all)
 }
 
+#[derive(Default)]
+struct Sorted {
+    outdated: BTreeSet<String>,
+    /// For a shard and a slot that is read, the first record after the oldest snapshot that is kept for it.
+    first_records: BTreeMap<(Shard, Slot), Slot>,
+}
+
+/// A reader's snapshots, best first. It can use none that is later than its slot. But a slot may be out of date, so one
+/// with too few keeps the next ones, and a slot that is too low deletes nothing that the true one has been given.
+fn nearest<T>(dated: &[(Slot, T)], slot: Slot) -> impl Iterator<Item = &(Slot, T)> {
+    let (earlier, later) = dated.split_at(dated.partition_point(|(taken, _)| *taken <= slot));
+    earlier.iter().rev().chain(later)
+}
+
 /// Those of genesis stay, since nothing else may have that state. So do those that are seen to be another history's.
-async fn outdated_snapshots(archive: &Archive, escapes_at: Slot) -> Result<BTreeSet<String>> {
-    let mut outdated = BTreeSet::new();
+async fn sort_snapshots(archive: &Archive, read: impl Iterator<Item = Slot> + Clone) -> Result<Sorted> {
+    let mut sorted = Sorted::default();
     for (shard, names) in snapshots(archive).await? {
-        let dated =
-            BTreeSet::from_iter(names.iter().filter_map(|name| Some((snapshot_slots(name)?.0, name))));
-        let (mut whole, mut for_escapes) = (0, 0);
-        for (slot, name) in dated.into_iter().rev().filter(|(slot, _)| *slot > 0) {
+        let mut dated = Vec::new();
+        for name in &names {
+            let Some((slot @ 1.., indexed)) = snapshot_slots(name) else { continue };
             let is_own = match archive.info(slot).await {
                 Err(error) if error.is_loss() || error.is_cold() => None,
                 info => Some(snapshot_belongs_to(name, &info?.header)),
             };
-            let is_wanted = whole < KEPT || slot <= escapes_at && for_escapes < KEPT;
-            if !is_wanted && is_own != Some(false) {
-                outdated.insert(format!("{}/{name}", snapshot_folder(shard)));
-            } else if is_own == Some(true) && check_snapshot(archive, shard, name).await? == Soundness::Whole
-            {
-                whole += 1;
-                for_escapes += usize::from(slot <= escapes_at);
+            dated.extend((is_own != Some(false)).then_some((slot, (name, indexed, is_own.is_some()))));
+        }
+        dated.sort();
+        // Each that stays, and whether it is whole.
+        let mut kept = BTreeMap::new();
+        for slot in read.clone() {
+            let mut whole = 0;
+            for &(taken, (name, indexed, is_own)) in nearest(&dated, slot) {
+                if whole == KEPT {
+                    break;
+                }
+                if !kept.contains_key(name) {
+                    kept.insert(
+                        name,
+                        is_own && check_snapshot(archive, shard, name).await? == Soundness::Whole,
+                    );
+                }
+                whole += usize::from(kept[name]);
+                if kept[name] && taken <= slot {
+                    sorted.first_records.insert((shard, slot), indexed.max(1));
+                }
             }
         }
+        let outdated = dated.iter().map(|(_, (name, ..))| name).filter(|name| !kept.contains_key(*name));
+        sorted.outdated.extend(outdated.map(|name| format!("{}/{name}", snapshot_folder(shard))));
     }
-    Ok(outdated)
+    Ok(sorted)
 }
 
 /// Fails if one that stays is damaged, since a copy of it may yet be put back.

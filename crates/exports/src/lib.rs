@@ -7,6 +7,7 @@
 pub mod envelope;
 mod feed;
 mod horizon;
+mod lineage;
 mod past;
 mod publisher;
 mod store;
@@ -43,6 +44,18 @@ pub enum Error {
     Expired { slot: u64, first: u64 },
     #[error("the export of slot {0} and the archive have different records or roots")]
     Unlike(u64),
+    #[error(
+        "the export of slot {0} is not of this log's history, which has given up no slot. These exports are of a copy \
+         of the network, so publish to another URL"
+    )]
+    Foreign(u64),
+    #[error(
+        "the export of slot {slot} cannot be read, or replaced yet, so it may be of a history that was given up. If it \
+         stays so, delete it: {cause}"
+    )]
+    Doubtful { slot: u64, cause: Box<Error> },
+    #[error("the log has given up slots that were final")]
+    WentBack,
     #[error("the saved progress is damaged, or is another network's")]
     Progress,
     #[error(transparent)]

@@ -2,20 +2,17 @@
 //!
 //! One loop stores new slots, and leaves what it cannot to the other, which fills gaps. So a long rebuild lets no newer
 //! witness expire. All that a publisher knows is in the store, and any write may be repeated, so any number may run.
+//! Neither loop runs until the store is [known to be of the log's history](crate::lineage).
 
-use crate::{Error, Exports, Past, Result, in_thread};
-use flotilla_archive::ArchiveError;
+use crate::{
+    Error, Exports, Past, Result, in_thread,
+    lineage::{self, Shelf},
+};
 use flotilla_protocol::{RecordHash, Slot, SlotInfo, rpc::shard::ShardError};
 use flotilla_verifier::{Export, FetchError, RootPair, Sources, Trusted};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::{
-    convert::Infallible,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use parking_lot::Mutex;
+use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout_at},
@@ -30,6 +27,11 @@ const DELETES_AT_ONCE: usize = 16;
 const SWEEPS: u64 = 240;
 /// A rebuild reads the whole state, so a chain node that fails gets this many slots to come back.
 const PATIENCE_SLOTS: u64 = 256;
+/// Shards take snapshots no more often, so a hold that moved by less would free nothing.
+const HOLD_STEP: u64 = 256;
+
+/// A final record. While the log has it, the log has given up nothing before it.
+type Anchor = (Slot, RecordHash);
 
 pub struct Publisher {
     sources: Sources,
@@ -38,55 +40,79 @@ pub struct Publisher {
     past: Option<Arc<Past>>,
     kept_slots: u64,
     /// No slot up to this one is on its way from the first loop.
-    passed: AtomicU64,
+    passed: Mutex<Anchor>,
+    held: Mutex<Option<Slot>>,
     has_gap: Notify,
 }
 
 impl Publisher {
     pub fn new(sources: Sources, exports: Exports, past: Option<Past>, kept_slots: u64) -> Self {
-        let (passed, has_gap) = (AtomicU64::new(0), Notify::new());
-        Self { sources, exports, past: past.map(Arc::new), kept_slots, passed, has_gap }
+        let (passed, held, has_gap) = Default::default();
+        Self { sources, exports, past: past.map(Arc::new), kept_slots, passed, held, has_gap }
     }
 
     /// `whole` hears of slots through which the store has no gap.
-    pub async fn run(&self, whole: impl FnMut(Slot)) -> Infallible {
-        tokio::join!(self.follow(), self.keep(whole)).0
-    }
-
-    async fn follow(&self) -> Infallible {
-        let mut last = None;
+    pub async fn run(&self, mut whole: impl FnMut(Slot)) -> Infallible {
         loop {
-            let outcome = self.store_new(&mut last).await;
-            let pause = outcome.inspect_err(|error| tracing::warn!(%error, "cannot publish"));
-            sleep(if pause.is_ok() { POLL_INTERVAL } else { RETRY_PAUSE }).await;
+            let Err(error) = self.run_on_one_history(&mut whole).await;
+            tracing::warn!(%error, "cannot publish");
+            sleep(RETRY_PAUSE).await;
         }
     }
 
-    /// `last` is the newest final slot that it has seen.
-    async fn store_new(&self, last: &mut Option<(Slot, RecordHash)>) -> Result<()> {
+    async fn run_on_one_history(&self, whole: impl FnMut(Slot)) -> Result<Infallible> {
+        let anchor = self.anchor(self.sources.log.status().await?.finalized).await?;
+        *self.passed.lock() = anchor;
+        lineage::settle(self, self.exports.slots().await?).await?;
+        tokio::select! {
+            ended = self.follow() => ended,
+            never = self.keep(whole) => Ok(never),
+        }
+    }
+
+    /// Fails only when the log gives slots up.
+    async fn follow(&self) -> Result<Infallible> {
+        loop {
+            match self.store_new().await {
+                Ok(()) => sleep(POLL_INTERVAL).await,
+                Err(error @ Error::WentBack) => return Err(error),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot publish");
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    async fn store_new(&self) -> Result<()> {
+        let last = *self.passed.lock();
         let finalized = self.sources.log.status().await?.finalized;
-        if last.is_some_and(|(slot, _)| slot == finalized) {
+        if finalized == last.0 {
             return Ok(());
         }
-        let hash = self.info(finalized).await?.header.hash();
-        let (stored, has_gap) = match *last {
-            Some((slot, hash)) if self.is_on_log(slot, hash).await? => {
-                if finalized < slot {
-                    return Ok(());
-                }
-                let stored = self.store_kept(slot + 1..=finalized).await.map_err(|(_, error)| error);
-                let has_gap = stored.is_err();
-                (stored, has_gap)
-            }
-            // This is the start, or a restore has given slots up.
-            _ => self.drop_other_history().await.map(|()| (Ok(()), true))?,
-        };
-        *last = Some((finalized, hash));
-        self.passed.store(finalized, Relaxed);
-        if has_gap {
-            self.has_gap.notify_one();
+        let next = self.anchor(finalized).await?;
+        self.check(last).await?;
+        if finalized < last.0 {
+            return Ok(());
         }
-        stored
+        let stored = self.store_kept(next, last.0 + 1..=finalized).await;
+        *self.passed.lock() = next;
+        stored.map_err(|(_, error)| error).inspect_err(|_| self.has_gap.notify_one())
+    }
+
+    async fn anchor(&self, slot: Slot) -> Result<Anchor> {
+        Ok((slot, self.info(slot).await?.header.hash()))
+    }
+
+    async fn check(&self, (slot, hash): Anchor) -> Result<()> {
+        self.is_on_log(slot, hash).await?.then_some(()).ok_or(Error::WentBack)
+    }
+
+    /// A restore may come while an export is fetched. Stored above one that was given up, it would hide that for good.
+    async fn put(&self, anchor: Anchor, export: Export) -> Result<()> {
+        assert!(export.trusted.slot <= anchor.0);
+        self.check(anchor).await?;
+        self.exports.put(export).await
     }
 
     async fn info(&self, slot: Slot) -> Result<SlotInfo> {
@@ -97,27 +123,15 @@ impl Publisher {
         Ok(slot <= self.sources.log.status().await?.sealed && self.info(slot).await?.header.hash() == hash)
     }
 
-    async fn drop_other_history(&self) -> Result<()> {
-        for slot in self.exports.slots().await?.into_iter().rev() {
-            match self.exports.get(slot).await {
-                Ok(Some(export)) if self.is_on_log(slot, export.trusted.record_hash).await? => break,
-                Ok(_) | Err(Error::Damaged(_) | Error::Store(ArchiveError::BadSector(_))) => {}
-                Err(error) => return Err(error),
-            }
-            tracing::warn!(
-                slot = self.exports.number(slot),
-                "deleting an export that is damaged, or not of the log's history"
-            );
-            self.exports.delete(slot).await?;
-        }
-        Ok(())
-    }
-
     /// With the witnesses that chain nodes keep. Gives the first slot that fails.
-    async fn store_kept(&self, slots: impl Iterator<Item = Slot>) -> Result<(), (Slot, Error)> {
+    async fn store_kept(
+        &self,
+        anchor: Anchor,
+        slots: impl Iterator<Item = Slot>,
+    ) -> Result<(), (Slot, Error)> {
         let store = async |slot| {
             let export = Export::fetch(&self.sources, slot).await?;
-            self.exports.put(export.ok_or(Error::NotFinal(self.exports.number(slot)))?).await
+            self.put(anchor, export.ok_or(Error::NotFinal(self.exports.number(slot)))?).await
         };
         let stored = stream::iter(slots).map(async |slot| store(slot).await.map_err(|error| (slot, error)));
         stored.buffered(SLOTS_AT_ONCE).try_collect().await
@@ -127,11 +141,10 @@ impl Publisher {
         let slot_ms = self.exports.params.slot_ms;
         let between = (self.kept_slots / SWEEPS).max(1000u64.div_ceil(slot_ms));
         let interval = Duration::from_millis(between.saturating_mul(slot_ms));
-        self.has_gap.notified().await;
         let mut expiry = Instant::now() + interval;
         loop {
-            let passed = self.passed.load(Relaxed);
-            if let Err(error) = self.fill_gaps(passed).await {
+            let anchor @ (passed, _) = *self.passed.lock();
+            if let Err(error) = self.fill_gaps(anchor).await {
                 tracing::warn!(%error, "cannot fill a gap");
                 sleep(RETRY_PAUSE).await;
                 continue;
@@ -163,23 +176,42 @@ impl Publisher {
             .await
     }
 
-    async fn fill_gaps(&self, newest: Slot) -> Result<()> {
+    async fn fill_gaps(&self, anchor @ (newest, _): Anchor) -> Result<()> {
         loop {
             // In this order, whatever another publisher has deleted is before the first.
             let (stored, first) = (self.exports.slots().await?, self.exports.first().await?);
             let missing = Vec::from_iter((first..=newest).filter(|slot| !stored.contains(slot)));
-            match self.store_kept(missing.iter().copied()).await {
-                Ok(()) => return Ok(()),
+            self.hold(missing.first().map_or(newest, |first| first - 1)).await;
+            match self.store_kept(anchor, missing.iter().copied()).await {
+                Ok(()) => {
+                    self.hold(newest).await;
+                    return Ok(());
+                }
                 Err((slot, Error::Fetch(error))) if is_lost(&error, newest - slot) => {
-                    self.rebuild(&missing[missing.partition_point(|other| *other < slot)..]).await?;
+                    self.rebuild(anchor, &missing[missing.partition_point(|other| *other < slot)..]).await?;
                 }
                 Err((_, error)) => return Err(error),
             }
         }
     }
 
+    /// Has `archive prune` keep what would rebuild the exports after this slot, should the publishers stop.
+    async fn hold(&self, slot: Slot) {
+        let is_held = self.held.lock().is_some_and(|held| (held..held + HOLD_STEP).contains(&slot));
+        if self.past.is_none() || is_held {
+            return;
+        }
+        let reader = format!("the exports in {}", self.exports.name());
+        match flotilla_chain::hold(&self.sources.log, &reader, slot).await {
+            Ok(()) => *self.held.lock() = Some(slot),
+            Err(error) => {
+                tracing::warn!(%error, "cannot tell `archive prune` which snapshots a gap would need")
+            }
+        }
+    }
+
     /// Stores the first of these slots, and as many more as one pass over the state allows.
-    async fn rebuild(&self, missing: &[Slot]) -> Result<()> {
+    async fn rebuild(&self, anchor: Anchor, missing: &[Slot]) -> Result<()> {
         let (log, params, first) = (&self.sources.log, &self.exports.params, missing[0]);
         let last = log.status().await?.archived.min(missing[missing.len() - 1]);
         let past = self.past.clone().filter(|_| first <= last);
@@ -210,7 +242,7 @@ impl Publisher {
             let trusted =
                 Trusted::new(&record, params.clone(), params.all_chains().iter().zip(roots).collect());
             let witnesses = in_thread(move || rebuilt.of(slot)).await??;
-            self.exports.put(Export { trusted, record, witnesses }).await
+            self.put(anchor, Export { trusted, record, witnesses }).await
         };
         // A failure here would waste the whole pass.
         let store = async |slot| {
@@ -225,6 +257,40 @@ impl Publisher {
         };
         let slots = missing.iter().take_while(|slot| **slot <= last);
         stream::iter(slots).map(store).buffered(SLOTS_AT_ONCE).try_collect().await
+    }
+}
+
+impl Shelf for Publisher {
+    type Export = Export;
+
+    fn number(&self, slot: Slot) -> u64 {
+        self.exports.number(slot)
+    }
+
+    async fn read(&self, slot: Slot) -> Result<Option<Export>> {
+        self.exports.get(slot).await
+    }
+
+    async fn is_own(&self, export: &Export) -> Result<bool> {
+        self.is_on_log(export.trusted.slot, export.trusted.record_hash).await
+    }
+
+    async fn may_have_gone_back(&self) -> Result<bool> {
+        Ok(self.sources.log.status().await?.may_have_gone_back())
+    }
+
+    async fn set_aside(&self, export: Export) -> Result<()> {
+        let slot = self.exports.number(export.trusted.slot);
+        tracing::warn!(slot, "moving an export that is not of the log's history to exports/given-up");
+        self.exports.set_aside(export).await
+    }
+
+    async fn replace(&self, slot: Slot) -> Result<()> {
+        let anchor = *self.passed.lock();
+        if slot > anchor.0 {
+            return Err(Error::NotFinal(self.exports.number(slot)));
+        }
+        self.store_kept(anchor, [slot].into_iter()).await.map_err(|(_, error)| error)
     }
 }
 

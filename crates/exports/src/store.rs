@@ -5,6 +5,7 @@
 //! | `genesis.json`, `population.json` | the files of those names |
 //! | `params.json` | the network's parameters. It is written after those |
 //! | `slots/<slot>` | a final record, its roots, its witnesses and a publisher's signature, in an [envelope](crate::envelope) |
+//! | `given-up/<slot>-<record>` | what `slots/<slot>` held until a restore or a vouch gave that record up. Nothing reads it |
 //! | `first/<slot>` | nothing. The highest names the first slot that is kept, and is written before any below it is deleted |
 
 use crate::{Error, Result, envelope, in_thread};
@@ -26,6 +27,7 @@ const PARAMS: &str = "exports/params.json";
 const GENESIS: &str = "exports/genesis.json";
 const POPULATION: &str = "exports/population.json";
 const SLOTS: &str = "exports/slots";
+const GIVEN_UP: &str = "exports/given-up";
 const FIRST: &str = "exports/first";
 
 type Stored = (BTreeMap<Chain, RootPair>, Record, BTreeMap<Chain, Vec<Bytes>>, Bytes);
@@ -131,12 +133,27 @@ impl Exports {
         }
     }
 
-    pub async fn put(&self, Export { trusted, record, witnesses }: Export) -> Result<()> {
-        let signature = self.sign.as_ref().map(|sign| sign(finality_digest(&record)).as_bytes());
+    pub async fn put(&self, export: Export) -> Result<()> {
+        let signature = self.sign.as_ref().map(|sign| sign(finality_digest(&export.record)).as_bytes());
         let signature = signature.map_or(Bytes::new(), |it| Bytes::copy_from_slice(&it));
-        let name = name_in(SLOTS, trusted.slot);
+        self.write(&name_in(SLOTS, export.trusted.slot), export, signature).await
+    }
+
+    async fn write(
+        &self,
+        name: &str,
+        Export { trusted, record, witnesses }: Export,
+        signature: Bytes,
+    ) -> Result<()> {
         let stored: Stored = (trusted.roots, record, witnesses, signature);
-        Ok(self.folder.put(&name, in_thread(move || envelope::wrap(&stored)).await?.into()).await?)
+        Ok(self.folder.put(name, in_thread(move || envelope::wrap(&stored)).await?.into()).await?)
+    }
+
+    /// Frees its slot's name. It may be the last copy of a record that was once final, so its bytes stay, unsigned.
+    pub(crate) async fn set_aside(&self, export: Export) -> Result<()> {
+        let Trusted { slot, record_hash, .. } = export.trusted;
+        self.write(&format!("{}-{record_hash:x}", name_in(GIVEN_UP, slot)), export, Bytes::new()).await?;
+        self.delete(slot).await
     }
 
     pub async fn delete(&self, slot: Slot) -> Result<()> {
@@ -172,6 +189,10 @@ impl Exports {
             self.remove(FIRST, older).await?;
         }
         Ok(())
+    }
+
+    pub(crate) fn name(&self) -> &str {
+        self.folder.name()
     }
 
     pub(crate) fn number(&self, slot: Slot) -> u64 {

@@ -231,8 +231,10 @@ impl Bucket {
         self.check_id().await?;
         let listed = self.client.list_with_delimiter(Some(folder)).await?;
         let name = |path: &Path| path.filename().map(String::from);
+        // Consoles and copying tools store an empty `folder/`, which the client lists inside itself.
+        let objects = listed.objects.iter().map(|object| &object.location).filter(|path| *path != folder);
         Ok(Entries {
-            objects: listed.objects.iter().filter_map(|object| name(&object.location)).collect(),
+            objects: objects.filter_map(name).collect(),
             folders: listed.common_prefixes.iter().filter_map(name).collect(),
         })
     }

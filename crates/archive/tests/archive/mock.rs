@@ -100,6 +100,16 @@ impl MockS3 {
             }
             // It lacks `DeleteObjects`, as some stores do.
             ("POST", ..) => plain(501, b""),
+            // It lists every object, whatever the prefix.
+            _ if key.contains("list-type=2") => {
+                let entry = |key| {
+                    format!(
+                        "<Contents><Key>{key}</Key><Size>0</Size><LastModified>1970-01-01T00:00:00Z</LastModified></Contents>"
+                    )
+                };
+                let entries = String::from_iter(objects.keys().map(entry));
+                plain(200, format!("<ListBucketResult>{entries}</ListBucketResult>").as_bytes())
+            }
             (_, None, _) => plain(404, b""),
             (_, Some(found), None) => plain(200, found),
             (_, Some(found), Some((from, to))) => {

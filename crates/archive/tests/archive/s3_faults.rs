@@ -186,3 +186,11 @@ async fn a_record_in_glacier_is_told_from_a_refusal_and_is_never_written_over() 
         |method, key| (method == "GET" && key.ends_with(".record")).then_some(Fault::Status(403));
     assert!(!archive.info(1).await.unwrap_err().is_cold());
 }
+
+#[tokio::test]
+async fn a_folders_marker_is_no_object_in_it() {
+    let mock = MockS3::start().await;
+    mock.objects.lock().extend(["folder/", "folder/object"].map(|key| (key.into(), Vec::new())));
+    let listed = flotilla_archive::Folder::open(&mock.url, keys()).unwrap().list("folder").await.unwrap();
+    assert_eq!(listed.objects, ["object"]);
+}

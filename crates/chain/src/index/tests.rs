@@ -387,7 +387,8 @@ async fn pruning_leaves_no_run_that_was_merged() {
     let objects = history.chunks().unwrap().iter().map(|chunk| chunk.object()).collect();
     let census = crate::Census { objects, ..Default::default() };
     let pruned =
-        crate::prune(cluster.archive.as_ref().unwrap(), "test", 0, async || Ok(census.clone()), false).await;
-    assert_eq!(pruned.unwrap(), crate::Pruned { snapshots: 0, objects: 4 });
+        crate::prune(cluster.archive.as_ref().unwrap(), "test", None, async || Ok(census.clone()), false)
+            .await;
+    assert!(matches!(pruned, Ok(crate::Pruned { snapshots: 0, objects: 4, .. })), "{pruned:?}");
     assert_eq!(log.list_objects("index").await.unwrap().len(), 1);
 }

@@ -2,8 +2,8 @@
 
 use super::*;
 use flotilla_archive::ArchiveError;
-use flotilla_chain::{Census, CensusError, PruneError, Pruned, prune};
-use std::cell::Cell;
+use flotilla_chain::{Census, CensusError, PruneError, Pruned, Reader, hold, prune, snapshot_slots};
+use std::{cell::Cell, path::PathBuf};
 
 impl Rig {
     async fn with_old_snapshots() -> Self {
@@ -16,12 +16,21 @@ impl Rig {
         rig
     }
 
+    /// The slot of each, and the first record that it needs. Oldest first.
+    fn dated_snapshots(&self, shard: Shard) -> Vec<(Slot, Slot)> {
+        let slots = |path: PathBuf| snapshot_slots(path.file_name()?.to_str()?);
+        let mut dated = Vec::from_iter(self.snapshots(shard).into_iter().filter_map(slots));
+        dated.sort();
+        dated
+    }
+
     async fn census(&self) -> Result<Census, CensusError> {
         Census::take(&self.log.operator(), &self.log.nodes.operator()).await
     }
 
     async fn prune(&self, is_dry_run: bool) -> Result<Pruned, PruneError> {
-        prune(self.log.archive.as_ref().unwrap(), "first", 0, async || self.census().await, is_dry_run).await
+        prune(self.log.archive.as_ref().unwrap(), "first", None, async || self.census().await, is_dry_run)
+            .await
     }
 
     /// With no other copy to ask, and no genesis.
@@ -79,7 +88,7 @@ async fn what_a_node_takes_on_while_the_archive_is_pruned_stays_readable() {
             census.tenures.extend(is_disturbed.then_some(number));
             Ok(census)
         };
-        assert_eq!(prune(archive, "first", 0, census, false).await.is_err(), is_disturbed);
+        assert_eq!(prune(archive, "first", None, census, false).await.is_err(), is_disturbed);
         let found = rig.log.client("whole").get_object(name, None, |_| true).await.ok();
         assert_eq!(found, stays.then(|| bytes.clone()));
     }
@@ -89,14 +98,14 @@ async fn what_a_node_takes_on_while_the_archive_is_pruned_stays_readable() {
 async fn a_run_that_has_paused_keeps_others_out_and_only_its_own_runner_takes_over() {
     let rig = Rig::with_old_snapshots().await;
     let archive = rig.log.archive.as_ref().unwrap();
-    let run_as = async |runner| prune(archive, runner, 0, async || rig.census().await, false).await;
+    let run_as = async |runner| prune(archive, runner, None, async || rig.census().await, false).await;
     let paused = tokio::sync::Notify::new();
     let pause = async || {
         paused.notify_one();
         std::future::pending().await
     };
     tokio::select! {
-        outcome = prune(archive, "first", 0, pause, false) => panic!("{outcome:?}"),
+        outcome = prune(archive, "first", None, pause, false) => panic!("{outcome:?}"),
         () = paused.notified() => {}
     }
 
@@ -118,9 +127,9 @@ async fn pruning_keeps_the_snapshots_from_which_a_checkpoint_is_proved() {
     let mut before = rig.snapshots(shard);
     before.sort();
     let name_of = |place: usize| before[place].file_name().unwrap().to_str().unwrap();
-    let slot_of = |place| flotilla_chain::snapshot_slots(name_of(place)).unwrap().0;
+    let slot_of = |place| snapshot_slots(name_of(place)).unwrap().0;
     let (archive, escapes_at) = (rig.log.archive.as_ref().unwrap(), slot_of(2));
-    prune(archive, "first", escapes_at, async || rig.census().await, false).await.unwrap();
+    prune(archive, "first", Some(escapes_at), async || rig.census().await, false).await.unwrap();
 
     let usable = Vec::from_iter((0..before.len()).filter(|place| slot_of(*place) <= escapes_at));
     let (old, kept) = usable.split_at(usable.len() - 2);
@@ -129,4 +138,44 @@ async fn pruning_keeps_the_snapshots_from_which_a_checkpoint_is_proved() {
         let soundness = flotilla_chain::check_snapshot(archive, shard, name_of(place)).await.unwrap();
         assert_eq!(soundness, flotilla_chain::Soundness::Whole);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pruning_obeys_each_readers_latest_hold_and_names_the_records_that_it_needs() {
+    let mut rig = Rig::with_old_snapshots().await;
+    let have_six = async |rig: &Rig| all_shards().into_iter().all(|shard| rig.snapshots(shard).len() >= 6);
+    rig.advance_until("each shard has six", have_six).await;
+    let before = Vec::from_iter(all_shards().into_iter().map(|shard| (shard, rig.dated_snapshots(shard))));
+    let held = before.iter().map(|(_, dated)| dated[2].0).max().unwrap();
+    hold(&rig.log.operator(), "a reader", held + 1000).await.unwrap();
+    rig.advance(2).await;
+    hold(&rig.log.operator(), "a reader", held).await.unwrap();
+
+    let Pruned { readers, .. } = rig.prune(false).await.unwrap();
+    let mut first_needed = Slot::MAX;
+    for (shard, dated) in before {
+        let usable = |dated: Vec<(Slot, Slot)>| Vec::from_iter(dated.into_iter().filter(|it| it.0 <= held));
+        let (before, after) = (usable(dated), usable(rig.dated_snapshots(shard)));
+        assert_eq!(after.last(), before.last());
+        assert!(after.len() >= 2 && after.len() < before.len(), "{before:?} became {after:?}");
+        first_needed = first_needed.min(after[after.len() - 2].1);
+    }
+    let [(Reader::Restore, for_restore), (Reader::Holder { name, .. }, for_holder)] = &readers[..] else {
+        panic!("{readers:?}");
+    };
+    assert_eq!((&name[..], *for_holder), ("a reader", first_needed));
+    assert!(for_restore > for_holder, "{readers:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_from_before_every_snapshot_keeps_the_oldest_and_every_record() {
+    let mut rig = Rig::with_old_snapshots().await;
+    let shard = all_shards()[0];
+    rig.advance_until("it has six", async |rig: &Rig| rig.snapshots(shard).len() >= 6).await;
+    let (archive, before) = (rig.log.archive.as_ref().unwrap(), rig.dated_snapshots(shard));
+    let pruned = prune(archive, "first", Some(0), async || rig.census().await, false).await.unwrap();
+
+    let after = rig.dated_snapshots(shard);
+    assert!(after[..2] == before[..2] && after[2] != before[2], "{before:?} became {after:?}");
+    assert_eq!(pruned.readers[1], (Reader::Escape, 1));
 }

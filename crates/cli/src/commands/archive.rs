@@ -3,7 +3,7 @@
 use crate::{archives, bridged, cluster_dir::ClusterDir, operator::Operator};
 use anyhow::{Context, Result, ensure};
 use flotilla_archive::{Archive, Location, S3Keys, init};
-use flotilla_chain::{Census, Pruned};
+use flotilla_chain::{Census, Pruned, Reader};
 use flotilla_protocol::cluster::Cluster;
 use std::{fs::File, os::unix::fs::MetadataExt, path::PathBuf};
 
@@ -50,14 +50,24 @@ async fn prune(location: &Location, dir: &ClusterDir, is_dry_run: bool) -> Resul
     let (archive, log) = (Archive::of(&operator.cluster)?.expect("it names one"), operator.log());
     let census = async || Census::take(&log, &operator.net).await;
     let (_lock, runner) = lock_pruning(dir)?;
-    let payable = || bridged::own_deployment(dir)?.map_or(Ok(0), |bridge| anyhow::Ok(bridge.payable_slot()?));
+    let payable = || anyhow::Ok(bridged::own_deployment(dir)?.map(|it| it.payable_slot()).transpose()?);
     let payable =
         payable().context("cannot read the bridge's last checkpoint, whose snapshots escapes need")?;
-    let escapes_at = operator.cluster.params.first_block.nearest_slot(payable);
-    let Pruned { snapshots, objects } =
+    let escapes_at = payable.map(|number| operator.cluster.params.first_block.nearest_slot(number));
+    let Pruned { snapshots, objects, readers } =
         flotilla_chain::prune(&archive, &runner, escapes_at, census, is_dry_run).await?;
     let verb = if is_dry_run { "would delete" } else { "deleted" };
     println!("{verb} {snapshots} snapshots and {objects} objects of state and index in {archive}");
+    let oldest = readers.iter().map(|(_, first)| first).min().expect("a restore is a reader");
+    println!("keep every record from {oldest:012}.record on");
+    for (reader, first) in readers {
+        let name = match reader {
+            Reader::Restore => "a restore".into(),
+            Reader::Escape => "an escape from the bridge".into(),
+            Reader::Holder { name, folder } => format!("{}, held by {folder}", name.escape_debug()),
+        };
+        println!("  {first:012} for {name}");
+    }
     Ok(())
 }
 

@@ -359,6 +359,75 @@ fn exports_that_a_restore_gave_up_are_replaced_and_stop_an_auditor_that_had_them
 
     publisher.prints("not of the log's history");
     Running::start(rig.verify(&["--follow"]), &rig.path("new.log")).verifies(busy + 30);
+    let given_up = rig.runtime.block_on(rig.bucket.list("exports/given-up")).unwrap().objects;
+    assert!(
+        given_up.iter().any(|name| name.starts_with(&format!("{:012}-", busy - FIRST_BLOCK))),
+        "{given_up:?}"
+    );
     let stopped = exits(1, &mut rig.verify(&["--follow", "--data-dir", rig.path("audit").to_str().unwrap()]));
     assert!(stopped.contains("another network or history"), "{stopped}");
+}
+
+#[test]
+fn a_publisher_deletes_no_export_that_it_cannot_read() {
+    let rig = Rig::new("300");
+    let mut publisher = rig.publisher("first.log", &[]);
+    publisher.prints("ready");
+    rig.auditor().verifies(rig.send(0) + 5);
+    drop(publisher);
+    let stored = rig.runtime.block_on(rig.exports().slots()).unwrap();
+    let newest = Vec::from_iter(stored.iter().rev().take(5).map(|slot| name_of(slot + FIRST_BLOCK)));
+    for name in &newest {
+        rig.server.rot(&rig.runtime.block_on(rig.bucket.get(name)).unwrap());
+    }
+
+    let mut publisher = rig.publisher("second.log", &[]);
+    let has_tried = |printed: String| printed.contains("cannot read") || printed.contains("ready:");
+    until("it has looked", || has_tried(publisher.printed()).then_some(()));
+    assert_eq!(rig.runtime.block_on(rig.exports().slots()).unwrap(), stored);
+
+    // So few are no outage, and it overwrites them.
+    newest[3..].iter().for_each(|name| rig.runtime.block_on(rig.bucket.delete(name)).unwrap());
+    publisher.prints("ready:");
+    Running::start(rig.verify(&["--follow"]), &rig.path("new.log")).verifies(rig.send(1));
+    let pruned = exits(0, &mut rig.cluster.command(&["archive", "prune", &rig.server.url("archive")]));
+    assert!(pruned.contains("for the exports in s3://records/public"), "{pruned}");
+}
+
+#[test]
+fn nothing_is_stored_above_exports_that_a_restore_may_have_given_up() {
+    let mut rig = Rig::new("300");
+    let (place, away) = (rig.path("public"), rig.path("away"));
+    let url = format!("file://{}", place.display());
+    let mut publisher =
+        Running::start(rig.cluster.command(&["publish", "--to", &url]), &rig.path("publish.log"));
+    publisher.prints("ready");
+    let busy = rig.send(0);
+    until("it is exported", || place.join(name_of(busy + 2)).exists().then_some(()));
+    fs::rename(&place, &away).unwrap();
+    publisher.prints("cannot fill a gap");
+    let height = rig.cluster.status()["final_slot"].as_u64().unwrap();
+    rig.restore_without(busy);
+    until("it is past its old height", || {
+        (rig.cluster.status()["final_slot"].as_u64()? > height + 2).then_some(())
+    });
+
+    // For a while the store takes writes, but fails to read its newest export.
+    let exported = (busy..).take_while(|number| away.join(name_of(*number)).exists());
+    let (newest, aside) = (name_of(exported.last().unwrap()), rig.path("aside"));
+    fs::rename(away.join(&newest), &aside).unwrap();
+    std::os::unix::fs::symlink(place.join(&newest), away.join(&newest)).unwrap();
+    fs::rename(&away, &place).unwrap();
+    until("it has tried twice", || {
+        (publisher.printed().matches("symbolic links").count() >= 2).then_some(())
+    });
+    fs::rename(&aside, place.join(&newest)).unwrap();
+
+    let audit = flotilla(&["verify", "--follow", "--exports", &url, "--state", &rig.server.url("state")]);
+    let given_up = place.join("exports/given-up");
+    until("they are set aside", || given_up.read_dir().ok()?.next().map(drop));
+    until("a later slot is exported", || {
+        place.join(name_of(height + FIRST_BLOCK + 2)).exists().then_some(())
+    });
+    Running::start(audit, &rig.path("audit.log")).verifies(height + FIRST_BLOCK + 2);
 }

@@ -7,7 +7,7 @@ use crate::server::{
 };
 use bytes::Bytes;
 use flotilla_log::messages::*;
-use flotilla_net::Router;
+use flotilla_net::{Caller, Router};
 use flotilla_protocol::cluster::Role;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tokio::time::timeout;
@@ -38,6 +38,11 @@ impl Shelves {
         };
         self.archive()?.copies().into_iter().nth(place).ok_or(StoreError::NoSuchArchive)
     }
+}
+
+/// Publishers, which have the operator's key, leave holds for `archive prune`.
+fn keeps_objects(caller: &Caller) -> bool {
+    caller.role == Some(Role::Chain) || caller.is_operator()
 }
 
 pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
@@ -73,10 +78,10 @@ pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
             }
             Ok(node.unmended.load(Relaxed))
         })
-        .add(Some(Role::Chain), |node, _, CheckObject { name, hash }| async move {
+        .add_if(keeps_objects, |node, _, CheckObject { name, hash }| async move {
             Ok(node.archive()?.check_object(&name, &format!("{hash:x}")).await?)
         })
-        .add(Some(Role::Chain), |node, _, PutObject { name, bytes }| async move {
+        .add_if(keeps_objects, |node, _, PutObject { name, bytes }| async move {
             node.pacer.pace(bytes.len()).await;
             Ok(node.own_archive().await?.put_object(&name, bytes).await?)
         })

@@ -36,8 +36,18 @@ impl<S: Send + Sync + 'static> Routes<S> {
     where
         F: Future<Output = R::Response> + Send + 'static,
     {
+        self.add_if(move |caller| only.is_none() || only == caller.role, handler)
+    }
+
+    fn add_if<R: Request, F>(
+        self,
+        allowed: impl Fn(&Caller) -> bool + Send + Sync + 'static,
+        handler: fn(Arc<S>, Caller, R) -> F,
+    ) -> Self
+    where
+        F: Future<Output = R::Response> + Send + 'static,
+    {
         let state = self.1.clone();
-        let allowed = move |caller: &Caller| only.is_none() || only == caller.role;
         Self(self.0.route_if(allowed, move |caller, request| handler(state.clone(), caller, request)), self.1)
     }
 
