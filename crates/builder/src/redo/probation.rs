@@ -46,6 +46,8 @@ pub(super) enum Verdict {
     /// The former are left out if it ran ahead.
     Cleared {
         count: usize,
+        /// The last could not run. Its failed entry will void whatever the child has done after it.
+        ends_refused: bool,
         blocked_on: Vec<ChainKey>,
         missing: Vec<ChainKey>,
         /// The child's CPU time so far for the one that waits.
@@ -123,14 +125,14 @@ impl Probation {
         let finding = self.finding.take()?;
         let Trial { slot, places, is_ahead } = self.on_trial.take()?;
         match finding {
-            Finding::Survived { finished: count, mut blocked_on, missing, took } => {
+            Finding::Survived { finished: count, ends_refused, mut blocked_on, missing, took } => {
                 if let Some(last) = places.get(..count)?.last() {
                     self.cleared = (slot, last + 1);
                 }
                 blocked_on.retain(|_| !is_ahead);
                 metrics::counter!("flotilla_builder_suspects_total").increment(count as u64);
                 self.asked.extend(&missing);
-                Some(Verdict::Cleared { count, blocked_on, missing, took })
+                Some(Verdict::Cleared { count, ends_refused, blocked_on, missing, took })
             }
             // It is not fetched, so that the engine misses a cold key, and that counts as a wait.
             Finding::Asks(key) => {

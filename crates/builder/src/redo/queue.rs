@@ -237,11 +237,11 @@ impl RedoQueue {
         assert!(self.loans.is_empty(), "nothing passes what is owed");
         self.budget.tick(setting.now);
         if let Some(verdict) = self.probation.verdict() {
-            let has_cleared = matches!(verdict, Verdict::Cleared { count: 1.., .. });
+            let may_run_ahead = matches!(verdict, Verdict::Cleared { count: 1.., ends_refused: false, .. });
             self.apply_verdict(verdict, &mut setting);
             let next = self.items.iter().position(|item| self.probation.holds(item, setting.slot.slot));
             let trial = next
-                .filter(|next| has_cleared && *next > 0)
+                .filter(|next| may_run_ahead && *next > 0)
                 .and_then(|next| self.ask_child(next, &mut setting));
             if trial.is_some() || self.blocked_on().iter().any(|key| setting.cold.is_wanted(key)) {
                 return Progress { trial, ..Progress::default() };
@@ -282,8 +282,8 @@ impl RedoQueue {
     /// A suspect's runs and waits for keys cost it what they would in the builder, which is all that bounds a trial.
     fn apply_verdict(&mut self, verdict: Verdict, setting: &mut Setting) {
         match verdict {
-            Verdict::Cleared { count, blocked_on, missing, took } => {
-                self.resize_offers(count, !blocked_on.is_empty());
+            Verdict::Cleared { count, ends_refused, blocked_on, missing, took } => {
+                self.resize_offers(count, ends_refused || !blocked_on.is_empty());
                 if count == 0 && !blocked_on.is_empty() {
                     let item = &mut self.items[0];
                     let for_time = item.cost.charge_time(took);

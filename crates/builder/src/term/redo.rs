@@ -125,8 +125,10 @@ impl Term {
 
     pub fn redo_tried(&mut self, finding: Finding) {
         if let Some(redo) = &mut self.run.redo {
-            // A walk may ask for thousands of keys in turn.
-            redo.retry_at.take_if(|_| matches!(finding, Finding::Asks(_)));
+            // A walk may ask for thousands of keys in turn, and each failed entry takes a trial.
+            redo.retry_at.take_if(|_| {
+                matches!(finding, Finding::Asks(_) | Finding::Survived { ends_refused: true, .. })
+            });
             redo.queue.tried(finding);
         }
     }

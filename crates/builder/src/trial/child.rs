@@ -74,6 +74,8 @@ pub(super) type Signed = Vec<(Bytes, Address)>;
 pub(super) struct Survived {
     /// The places of the transactions that have not run to their end yet, ascending.
     pub unfinished: Vec<usize>,
+    /// The first of a redo that may get a failed entry. The child gives none, so all that it ran later saw a false state.
+    pub first_refused: Option<usize>,
     pub missing: Vec<ChainKey>,
     /// What the first unfinished one missed.
     pub blocked_on: Vec<ChainKey>,
@@ -185,6 +187,10 @@ pub(super) fn play(executor: &mut Executor, state: &mut State, round: Round) -> 
                 verdict,
                 LeftOut::Refused(Refusal::NonceTooHigh { .. } | Refusal::NonceTooLow { .. })
             );
+            let is_dropped = matches!(verdict, LeftOut::Refused(Refusal::NonceTooLow { .. }));
+            if round.is_redo && !verdict.will_return() && !is_dropped && survived.unfinished.is_empty() {
+                survived.first_refused.get_or_insert(places[at]);
+            }
             if verdict.will_return() || (wrong_nonce && order == Order::Free) {
                 survived.unfinished.push(places[at]);
             }

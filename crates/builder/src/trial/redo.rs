@@ -26,6 +26,8 @@ pub enum Finding {
     /// So many ran to their end. The next lacked `blocked_on`, and all the rest together lacked `missing`.
     Survived {
         finished: usize,
+        /// The last of those could not run, and nothing is known of the rest.
+        ends_refused: bool,
         blocked_on: Vec<ChainKey>,
         missing: Vec<ChainKey>,
         /// The CPU time of all the blocked one's runs, if they are long.
@@ -40,11 +42,14 @@ pub enum Finding {
 
 impl Finding {
     fn survived(
-        Survived { unfinished, missing, blocked_on, took, asks, .. }: Survived,
+        Survived { unfinished, first_refused, missing, mut blocked_on, took, asks, .. }: Survived,
         offered: usize,
     ) -> Self {
-        let finished = unfinished.first().copied().unwrap_or(offered);
-        asks.map_or(Self::Survived { finished, blocked_on, missing, took }, Self::Asks)
+        let finished =
+            first_refused.map(|place| place + 1).or(unfinished.first().copied()).unwrap_or(offered);
+        let ends_refused = first_refused.is_some();
+        blocked_on.retain(|_| !ends_refused);
+        asks.map_or(Self::Survived { finished, ends_refused, blocked_on, missing, took }, Self::Asks)
     }
 }
 

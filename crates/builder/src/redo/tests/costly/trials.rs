@@ -41,7 +41,13 @@ fn inherit(bench: &mut Bench, owed: &[(Arc<Transaction>, u64)]) {
 
 /// A child that takes its time.
 fn busy(_: Attempt) -> Finding {
-    Finding::Survived { finished: 0, blocked_on: Vec::new(), missing: Vec::new(), took: Duration::ZERO }
+    Finding::Survived {
+        finished: 0,
+        ends_refused: false,
+        blocked_on: Vec::new(),
+        missing: Vec::new(),
+        took: Duration::ZERO,
+    }
 }
 
 fn pay(user: u8, nonce: u64) -> (Arc<Transaction>, u64) {
@@ -247,4 +253,31 @@ fn known_n695_a_takeover_at_most_doubles_a_redo_of_calls_that_steer_each_others_
     successor.load_all();
     let [usual, on_trial] = [incumbent, successor].map(second_redo);
     assert!(on_trial <= 2 * usual, "N695: it took {on_trial:?}, against {usual:?} with no takeover");
+}
+
+#[test]
+fn a_failed_entry_does_not_have_the_child_run_all_later_suspects_again() {
+    const OWED: u64 = 1200;
+    // Every fourth is of the user who has no coin.
+    let owed = Vec::from_iter((0..OWED / 4).flat_map(|nonce| {
+        let paid = (0..3).map(move |step| (sign(USERS[0], 3 * nonce + step, address(USERS[1]), 1), 21_000));
+        paid.chain([(sign(USERS[2], nonce, address(USERS[1]), 1), 21_000)])
+    }));
+    let (mut child, runs) = (child_in_process(), Rc::new(Cell::new(0)));
+    let counted = runs.clone();
+    let counting = move |attempt: Attempt| {
+        counted.set(counted.get() + attempt.transactions.len() as u64);
+        child(attempt)
+    };
+    let mut bench =
+        Bench { commits: true, state: only_coin, child: Some(Box::new(counting)), ..Bench::new() };
+    inherit(&mut bench, &owed);
+    bench.load_all();
+    for _ in 0..OWED {
+        bench.submit([]);
+    }
+
+    let succeeded = bench.results.iter().map(|it| it.context.success);
+    assert!(succeeded.eq((0..OWED).map(|place| place % 4 < 3)), "{} are done", bench.results.len());
+    assert!(runs.get() < 16 * OWED, "the child was given {}", runs.get());
 }
