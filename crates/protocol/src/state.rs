@@ -128,6 +128,15 @@ pub trait StateReader {
     /// `None` means that the value is not in memory. It never stands for zero.
     fn get(&self, chain: Chain, key: &Key) -> Option<Value>;
 
+    /// The code of an account that has this hash. A true state has it, so one that says otherwise is being written, and
+    /// counts as not having it in memory.
+    fn code_by_hash(&self, chain: Chain, hash: B256) -> Option<Bytes> {
+        match self.get(chain, &Key::Code(hash))? {
+            Value::Code(code) => Some(code),
+            _ => None,
+        }
+    }
+
     /// Says that these keys are about to be read, so that a large table can wait for all their memory at once.
     fn prefetch(&self, _keys: &[(Chain, Key)]) {}
 }

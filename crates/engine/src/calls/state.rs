@@ -466,8 +466,8 @@ impl State {
             } else if let Some(hash) = cell.code_read()
                 && codes.insert((chain, hash))
             {
-                let key = Key::Code(hash);
-                touches.push(Touch { chain, key, before: source.get(chain, &key)?, after: None });
+                let before = Value::Code(source.code_by_hash(chain, hash)?);
+                touches.push(Touch { chain, key: Key::Code(hash), before, after: None });
             }
             let (before, after) = (Value::account(cell.before), cell.after(facts, gas_used));
             touches.push(Touch { chain, key: Key::Account(cell.address), before, after });

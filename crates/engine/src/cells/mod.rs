@@ -241,8 +241,7 @@ impl<'c> Cells<'c> {
         for (read, hash) in codes {
             let cell = cell(self, read);
             let chain = self.table.mark(cell).chain();
-            let bytes =
-                || state.get(chain, &Key::Code(hash)).map(|code| code.as_code().len()).filter(|len| *len > 0);
+            let bytes = || state.code_by_hash(chain, hash).map(|code| code.len());
             self.note_code(cell, || bytes().unwrap_or(MAX_CODE_SIZE) as u64);
         }
     }

@@ -77,8 +77,8 @@ impl Trail {
     pub fn reads(&self, state: &impl StateReader) -> Option<Vec<Touch>> {
         let read = |chain, key, before| Some(Touch { chain, key, before, after: None });
         let codes = self.codes.iter().map(|(account, hash)| {
-            let (chain, key) = (self.found[*account].chain, Key::Code(*hash));
-            read(chain, key, state.get(chain, &key).filter(|code| *code != Value::Absent)?)
+            let chain = self.found[*account].chain;
+            read(chain, Key::Code(*hash), Value::Code(state.code_by_hash(chain, *hash)?))
         });
         self.found
             .iter()

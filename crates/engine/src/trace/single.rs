@@ -16,7 +16,7 @@ use crate::{
     program::{Byte, EndingShape, LogShape, Reg, RequestShape, Template, word_at},
 };
 use alloy_primitives::{Address, B256, Bytes, U256};
-use flotilla_protocol::{CallOutcome, Chain, Key};
+use flotilla_protocol::{CallOutcome, Chain};
 
 /// In all of one transaction's frames.
 const MAX_NODES: usize = 400_000;
@@ -251,9 +251,9 @@ impl World for Single<'_, '_> {
         let code = self
             .shared
             .source
-            .get(self.shared.state.chain(place), &Key::Code(hash))
+            .code_by_hash(self.shared.state.chain(place), hash)
             .ok_or(Unsupported::Unread)?;
-        Ok(self.codes.push_mut((account, (hash, code.as_code()))).1.clone())
+        Ok(self.codes.push_mut((account, (hash, code))).1.clone())
     }
 
     fn open_proxy(&mut self, graph: &mut Graph, account: AccountId, code: Reg) -> Reg {

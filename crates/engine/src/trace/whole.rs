@@ -189,7 +189,7 @@ impl World for Whole<'_> {
             return self.code_hash(graph, account).map(|_| (hash, Bytes::new()));
         }
         let accessed = &mut self.accessed[usize::from(account)];
-        let code = self.state.get(accessed.chain, &Key::Code(hash)).ok_or(Unsupported::Unread)?.as_code();
+        let code = self.state.code_by_hash(accessed.chain, hash).ok_or(Unsupported::Unread)?;
         (accessed.access.with_code, accessed.access.code_bytes) = (true, code.len() as u32);
         Ok((hash, code))
     }

@@ -36,3 +36,28 @@ fn a_forecast_reader_never_sees_a_new_account_without_its_code() {
         );
     }
 }
+
+/// The frame that calls each contract is drafted while the one that creates it is being written.
+#[test]
+fn nothing_is_learned_from_an_account_whose_code_has_not_been_written() {
+    for use_whole_programs in [false, true] {
+        let (mut duel, home) = (Duel::with(use_whole_programs, Forecasts::IfNeeded), CHAINS[0]);
+        duel.drafts_ahead = true;
+        for round in 0..12 {
+            let (created, code) = (user(0).create(round), asm().push(round + 1).finish(RETURN));
+            let init = (1..20).fold(asm(), |init, slot| init.set(slot, 1)).then(code.deployer());
+            let creation = TxEip1559 { to: TxKind::Create, ..call(home, REGISTRY, init.0) };
+            let calls = |duel: &mut Duel, to, users: std::ops::Range<u8>| {
+                Vec::from_iter(users.map(|number| duel.sign(user(number), call(home, to, Vec::new()))))
+            };
+            let creating = vec![duel.sign(user(0), creation)];
+            let offer =
+                [creating, calls(&mut duel, REGISTRY, 1..5), calls(&mut duel, created, 5..15)].concat();
+            duel.frame(&offer);
+            let offer = calls(&mut duel, created, 1..16);
+            for included in duel.frame(&offer).batch.transactions {
+                assert_eq!(U256::from_be_slice(&included.to_executed().output), U256::from(round + 1));
+            }
+        }
+    }
+}

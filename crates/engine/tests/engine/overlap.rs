@@ -44,7 +44,12 @@ pub fn overlap(duel: &mut Duel, [first, second]: [&[Arc<Transaction>]; 2]) -> [O
     let writes = changes
         .into_iter()
         .flat_map(|(chain, changes)| changes.writes.into_iter().map(move |(key, value)| (chain, key, value)));
-    let state = &Moving((duel.state.clone(), writes.collect(), 0).into());
+    let mut writes = Vec::from_iter(writes);
+    // A view's stripes are written in no order of kinds, so an account may come before or after its code.
+    if first.first().is_some_and(|it| it.hash[0] % 2 == 0) {
+        writes.reverse();
+    }
+    let state = &Moving((duel.state.clone(), writes, 0).into());
     let (fork, mut earlier) = (duel.parallel.fork().unwrap(), None);
     let mut turn = After(state, || {
         *state.0.lock() = (duel.state.clone(), Vec::new(), 0);

@@ -161,7 +161,7 @@ impl State {
         let hash = cell.info.code_hash;
         cell.has_code().then(|| {
             &*cell.info.code.get_or_insert_with(|| {
-                let read = self.codes_read.find_or_add((chain, hash), || source.get(chain, Key::Code(hash)));
+                let read = self.codes_read.find_or_add((chain, hash), || source.code(chain, hash));
                 match &self.codes_read[read] {
                     Value::Code(code) => cache.analyse(hash, code),
                     _ => cache.analyse(hash, &[]),

@@ -3,7 +3,7 @@
 //! After a miss the run goes on with a placeholder, so that one attempt finds many of the keys that it needs.
 //! Such a run never gives a result, so placeholders affect only how many attempts a transaction takes.
 
-use alloy_primitives::U256;
+use alloy_primitives::{B256, U256};
 use flotilla_protocol::{Account, Chain, Key, Rules, StateReader, Value};
 
 /// The most missing keys that one attempt reports.
@@ -25,6 +25,10 @@ impl<'a> Source<'a> {
 
     pub fn get(&mut self, chain: Chain, key: Key) -> Value {
         self.reader.get(chain, &key).unwrap_or_else(|| self.miss(chain, key))
+    }
+
+    pub fn code(&mut self, chain: Chain, hash: B256) -> Value {
+        self.reader.code_by_hash(chain, hash).map_or_else(|| self.miss(chain, Key::Code(hash)), Value::Code)
     }
 
     #[cold]

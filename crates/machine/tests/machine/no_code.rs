@@ -62,3 +62,16 @@ fn a_target_that_is_not_yet_fetched_does_not_hide_the_keys_after_it() {
     };
     assert!(keys.contains(&(C, Key::Account(Y))));
 }
+
+#[test]
+fn a_state_that_lacks_an_accounts_code_gives_no_result() {
+    let mut network = Network::new();
+    network.deploy(A, X, asm().push(1).finish(RETURN));
+    let code = Key::Code(network.account(A, X).code_hash.unwrap());
+    let transaction = sign(network.tx(A, X, &[], &[]));
+    let torn = Reader(|chain, key: &Key| {
+        Some(if *key == code { Default::default() } else { network.state.value(chain, key) })
+    });
+    let outcome = network.machine.execute(&network.env, &torn, &transaction);
+    assert!(matches!(outcome, Err(Error::Missing(keys)) if keys == [(A, code)]));
+}

@@ -31,7 +31,7 @@ use crate::{
 use alloy_primitives::Address;
 use drafts::Setback;
 use flotilla_machine::{Outcome, Tip, Touch};
-use flotilla_protocol::{Chain, Key, KeyStart, StateReader, Transaction, Value, weight};
+use flotilla_protocol::{Chain, Key, KeyStart, StateReader, Transaction, weight};
 use foldhash::{HashMap, HashSet};
 use std::{sync::Arc, time::Duration};
 
@@ -143,7 +143,9 @@ impl<'c, 'a, 's, S: StateReader> Committer<'c, 'a, 's, S> {
         if let Guess::Long(keys) = guess {
             self.send_aside(transaction, std::mem::take(keys));
             *guess = Guess::Aside;
-        } else if matches!(guess, Guess::Missing(_)) && self.setting.steered.contains(&target(transaction)) {
+        } else if let Guess::Missing(keys) = guess
+            && (self.setting.steered.contains(&target(transaction)) || self.has_code_among(keys))
+        {
             *guess = Guess::Unguessed;
         } else if matches!(guess, Guess::Skipped(fork) if self.is_unlearnable(*fork)) {
             self.notes.slow.insert(target(transaction));
@@ -334,6 +336,13 @@ impl<'c, 'a, 's, S: StateReader> Committer<'c, 'a, 's, S> {
         }
     }
 
+    /// Then a guess that lacked these keys may only have seen a creation half written.
+    fn has_code_among(&self, keys: &[(Chain, Key)]) -> bool {
+        let state = Current(&self.cells, self.setting.state);
+        keys.iter()
+            .any(|&(chain, key)| matches!(key, Key::Code(hash) if state.code_by_hash(chain, hash).is_some()))
+    }
+
     /// A transaction may not write what a long one has reserved. In strict order it may, since that one could be behind it.
     fn yield_to_reservation(
         &mut self,
@@ -348,8 +357,8 @@ impl<'c, 'a, 's, S: StateReader> Committer<'c, 'a, 's, S> {
 
     fn stale_places(&self, outcome: &Outcome) -> impl Iterator<Item = (Chain, Key)> {
         let is_stale = |touch: &&Touch| match touch.key {
-            // A hash names its code for good, but a true state has the code of each of its accounts.
-            Key::Code(_) => touch.before == Value::Absent && touch.after.is_none(),
+            // A hash names its code for good, and no run has a result without it.
+            Key::Code(_) => false,
             _ => {
                 let cell = self.cells.find(Mark::new(touch.chain, &touch.key));
                 self.cells.written(cell).is_some_and(|now| now != touch.before)
