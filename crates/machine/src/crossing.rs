@@ -11,7 +11,7 @@ use crate::{
     system::{Meter, Native},
 };
 use alloy_primitives::{Address, Bytes};
-use flotilla_protocol::{CallKind, CallOutcome, CallRequest, CallResponse, Chain, Log, Rules};
+use flotilla_protocol::{CallKind, CallOutcome, CallRequest, CallResponse, Chain, Rules};
 use revm::{
     bytecode::Bytecode,
     interpreter::{CallInput, InstructionResult},
@@ -171,12 +171,10 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// No transaction on this chain shows the payment, so a log does, in EIP-7708's form. The cost of the value covers it.
+    /// No transaction on this chain shows the payment, so a log does. The cost of the value covers it.
     fn log_coins(&mut self, message: &Message) {
         if self.world.env.rules >= Rules::V4 && !message.value.is_zero() {
-            let topics = vec![COIN_LOG_TOPIC, message.caller.into_word(), message.to.into_word()];
-            let log = Log { address: COIN_LOG_ADDRESS, topics, data: message.value.to_be_bytes_vec().into() };
-            self.world.state.logs.push((self.world.chain, log));
+            self.world.state.log_transfer();
         }
     }
 }

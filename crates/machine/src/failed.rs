@@ -4,7 +4,7 @@
 //! becomes the one after its own.
 
 use crate::{Access, CallFrame, Env, Error, Machine, Outcome, Scheme, Status, Touch, tx::Tx};
-use alloy_primitives::{Bytes, TxKind};
+use alloy_primitives::{Bytes, TxKind, U256};
 use alloy_sol_types::{Revert, SolError};
 use flotilla_protocol::{Executed, Key, Refusal, Rules, StateReader, Transaction};
 
@@ -73,6 +73,7 @@ impl Machine {
             from: tx.signer,
             to,
             value: tx.value,
+            paid: U256::ZERO,
             gas: tx.gas_limit,
             gas_used: 0,
             input: tx.input.clone(),

@@ -218,7 +218,8 @@ impl Run<'_> {
             .debit(from, message.value)
             .ok_or(Exit::not_started(InstructionResult::OutOfFunds, message.gas))?;
         state.credit(to, message.value).ok_or(Exit::halt(InstructionResult::OverflowPayment))?;
-        state.note_payment(from, to, message.value);
+        state.note_transfer(from, to, message.value);
+        self.trace_transfer();
         Ok(())
     }
 

@@ -208,8 +208,9 @@ impl Host for World<'_> {
         };
         self.state.set_balance(account, U256::ZERO);
         self.state.set_balance(heir, self.state.balance(heir).wrapping_add(balance));
-        self.state.note_payment(account, heir, balance);
+        self.state.note_transfer(account, heir, balance);
         if self.state.accounts[account].created {
+            self.state.note_burn(account, self.state.balance(account));
             self.state.set_balance(account, U256::ZERO);
             self.state.mark_destroyed(account);
         }

@@ -159,7 +159,7 @@ impl Machine {
         self.state.coin_parties()
     }
 
-    /// The payer, payee and amount of each transfer of coin that stands in the last run. Fees are none.
+    /// The payer and payee of each transfer of coin that stands in the last run, and how much of it was not burnt. Fees are none.
     pub fn coin_payments(
         &self,
     ) -> impl Iterator<Item = (alloy_primitives::Address, alloy_primitives::Address, alloy_primitives::U256)>

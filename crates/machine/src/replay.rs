@@ -131,6 +131,7 @@ impl Machine {
         }
         played?;
         let state = &mut *run.world.state;
+        state.settle_payments(env.rules);
         compare_with(entry, &state.journal.calls, &state.logs)?;
         Ok(Access { touches: state.touches(), tip: None })
     }

@@ -22,6 +22,8 @@ pub struct CallFrame {
     /// Whose code runs, or the new contract.
     pub to: Address,
     pub value: U256,
+    /// How much of that was paid: it moved, no failure undid that, and its payee did not burn it.
+    pub paid: U256,
     /// In the first frame, as in geth, these are the transaction's limit and its receipt's figure.
     pub gas: u64,
     pub gas_used: u64,
@@ -74,8 +76,14 @@ impl Tracer {
 }
 
 impl CallFrame {
-    /// Drops the logs that a failure undid, and numbers the rest within their chains. `kept` is the outcome's list.
-    fn settle_logs(&mut self, kept: &[(Chain, Log)]) {
+    /// What `from` paid `to`. A `CALLCODE` pays its own caller.
+    pub fn payment(&self) -> U256 {
+        if self.scheme == Scheme::CallCode { U256::ZERO } else { self.paid }
+    }
+
+    /// Drops the logs and payments that a failure undid. The rest become what the transaction's end made them, and logs are
+    /// numbered within their chains. `kept` is the outcome's list.
+    fn settle(&mut self, kept: &[(Chain, Log)], mut payments: impl Iterator<Item = U256>) {
         let mut counts = BTreeMap::<Chain, usize>::new();
         let on_chain = Vec::from_iter(kept.iter().map(|(chain, _)| {
             let count = counts.entry(*chain).or_default();
@@ -86,10 +94,16 @@ impl CallFrame {
             let is_undone = is_undone || frame.status != Status::Success;
             if is_undone {
                 frame.logs.clear();
+                frame.paid = U256::ZERO;
+            } else if !frame.paid.is_zero() {
+                frame.paid = payments.next().expect("each transfer has a frame");
             }
-            frame.logs.iter_mut().for_each(|traced| traced.index = on_chain[traced.index]);
-            frames.extend(frame.calls.iter_mut().map(|inner| (inner, is_undone)));
+            for TracedLog { log, index, .. } in &mut frame.logs {
+                (log.data, *index) = (kept[*index].1.data.clone(), on_chain[*index]);
+            }
+            frames.extend(frame.calls.iter_mut().rev().map(|inner| (inner, is_undone)));
         }
+        assert!(payments.next().is_none(), "each transfer has a frame");
     }
 }
 
@@ -137,7 +151,7 @@ impl Machine {
         let outcome = run.transact(tx)?;
         let root = run.tracer.take().and_then(|mut tracer| tracer.open.pop()).expect("the first frame ran");
         let mut root = CallFrame { gas: tx.gas_limit, gas_used: outcome.executed.gas_used, ..root };
-        root.settle_logs(&outcome.executed.logs);
+        root.settle(&outcome.executed.logs, run.world.state.coin_payments().map(|(.., amount)| amount));
         Ok((outcome, root))
     }
 }
@@ -156,6 +170,7 @@ impl Run<'_> {
             from: if message.scheme == Scheme::DelegateCall { message.to } else { message.caller },
             to: message.code_address,
             value: message.value,
+            paid: U256::ZERO,
             gas: message.gas,
             gas_used: 0,
             input,
@@ -167,6 +182,14 @@ impl Run<'_> {
             is_unfunded: false,
         });
         self.tracer = Some(tracer);
+    }
+
+    /// The running frame's value has moved.
+    #[inline]
+    pub fn trace_transfer(&mut self) {
+        if let Some(frame) = self.tracer.as_mut().and_then(|tracer| tracer.open.last_mut()) {
+            frame.paid = frame.value;
+        }
     }
 
     #[inline]
@@ -202,6 +225,7 @@ impl Run<'_> {
             gas: 0,
             ..*message
         });
+        self.trace_transfer();
         self.trace_exit(&Exit::new(Status::Success, 0, Bytes::new()));
     }
 }

@@ -44,6 +44,7 @@ impl Run<'_> {
             authorizations.filter(|authorization| self.authorize(authorization) == Some(true)).count();
 
         let exit = self.first_frame(tx, tx.gas_limit - initial.intrinsic);
+        self.world.state.settle_payments(self.world.env.rules);
 
         let gas_spent = tx.gas_limit - exit.gas_left;
         let refund = exit.refund + existing as i64 * costs.tx_eip7702_auth_refund_regular() as i64;

@@ -44,11 +44,11 @@ impl Rules {
     pub const V4: Self = Self::V3.next();
     /// Those of release 0.5.0.
     pub const V5: Self = Self::V4.next();
-    /// The oldest under which slots are still built.
-    ///
-    /// `docs/operate/upgrade.md` lists what each changes. Once a version is released, its results never change.
+    /// Those of release 0.6.0, and the oldest under which slots are still built.
     pub const V6: Self = Self::V5.next();
-    pub const NEWEST: Self = Self::V6;
+    /// `docs/operate/upgrade.md` lists what each changes. Once a version is released, its results never change.
+    pub const V7: Self = Self::V6.next();
+    pub const NEWEST: Self = Self::V7;
 
     pub const fn new(number: NonZeroU16) -> Self {
         Self(number)

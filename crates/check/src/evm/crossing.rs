@@ -4,8 +4,8 @@ use super::{
     Network, abi,
     system::{Failure, Frame},
 };
-use alloy_primitives::{Address, Bytes, Log, U256, address};
-use alloy_sol_types::{SolError, SolEvent, sol};
+use alloy_primitives::{Address, Bytes, U256};
+use alloy_sol_types::SolError;
 use flotilla_protocol::{CallKind, CallOutcome, CallRequest, CallResponse, Chain, Rules};
 use revm::{
     bytecode::Bytecode,
@@ -23,11 +23,6 @@ const WARM_GAS: u64 = 100;
 const VALUE_GAS: u64 = 9_000;
 const NEW_ACCOUNT_GAS: u64 = 25_000;
 const STIPEND: u64 = 2_300;
-const COIN_LOGGER: Address = address!("0xfffffffffffffffffffffffffffffffffffffffe");
-
-sol! {
-    event Transfer(address indexed from, address indexed to, uint256 amount);
-}
 
 pub struct Crossing {
     pub far: Chain,
@@ -187,21 +182,14 @@ impl Network {
             return Err(Failure::Revert(Bytes::new()));
         }
         frame.gas.erase_cost(STIPEND);
-        let Ok(()) = self.context(far).journaled_state.balance_incr(to, value);
         self.log_payment(far, proxy, to, value);
+        let Ok(()) = self.context(far).journaled_state.balance_incr(to, value);
         Ok(())
     }
 
     fn value_gas(&mut self, chain: Chain, to: Address) -> u64 {
         let Ok(target) = self.context(chain).journaled_state.load_account(to);
         VALUE_GAS + if target.is_empty() { NEW_ACCOUNT_GAS } else { 0 }
-    }
-
-    fn log_payment(&mut self, chain: Chain, from: Address, to: Address, amount: U256) {
-        if !amount.is_zero() {
-            let data = Transfer { from, to, amount }.encode_log_data();
-            self.context(chain).journaled_state.log(Log { address: COIN_LOGGER, data });
-        }
     }
 
     /// The chain id and the caller of a crossing that is under way on `chain` with this sender.

@@ -5,6 +5,7 @@
 
 mod abi;
 mod chain;
+mod coin_logs;
 mod crossing;
 mod failed;
 mod frames;
@@ -31,7 +32,7 @@ use revm::{
     context_interface::either::Either,
     handler::{EthFrame, Handler, MainnetHandler},
 };
-use std::convert::Infallible;
+use std::{collections::HashMap, convert::Infallible};
 
 /// Enough stack for calls 1,024 deep.
 pub const STACK_BYTES: usize = 64 << 20;
@@ -58,6 +59,8 @@ pub struct Network {
     undeclared: Option<Chain>,
     /// The crossings that are under way: the near chain, the caller and the far chain.
     crossings: Vec<(Chain, Address, Chain)>,
+    /// For the coin log that last had this place on a chain, the length of that chain's journal then.
+    logged_at: HashMap<(Chain, usize), usize>,
 }
 
 pub struct Outcome {
@@ -106,6 +109,7 @@ impl Network {
             origin_chain: Chain::new(1).expect("there is a chain 1"),
             undeclared: None,
             crossings: Vec::new(),
+            logged_at: HashMap::new(),
         }
     }
 
@@ -246,6 +250,9 @@ impl Network {
         let first = revm.first_frame_input(evm, &mut gas)?.expect(PAID_UP_FRONT);
 
         let mut result = self.run_frame(home, first);
+        if self.rules >= Rules::V7 {
+            self.declared.iter().for_each(|chain| self.take_burns_off_coin_logs(chain));
+        }
 
         let evm = &mut self.chains[home.index()];
         if self.rules >= Rules::V4 && result.instruction_result().is_revert() {

@@ -402,3 +402,41 @@ fn note_rules(rules: Rules, executed: &Executed, reached: &mut BTreeSet<String>)
         reached.extend(rules.into_iter().filter(|(_, met)| *met).map(|(rule, _)| rule.into()));
     }
 }
+
+#[test]
+fn both_implementations_take_burnt_coin_off_coin_logs_from_version_7_of_the_rules() {
+    // With one byte of input it destroys itself for an heir, and with two for itself.
+    let mut code = Code::default();
+    code.ops(&[CALLDATASIZE, PUSH1, 5, JUMPI, STOP, JUMPDEST]).push(contract(1).as_slice());
+    code.ops(&[CALLDATASIZE, PUSH1, 1, EQ, PUSH1, 36, JUMPI, POP, ADDRESS, JUMPDEST, SELFDESTRUCT]);
+    let mut init = Code::default();
+    init.ops(&[PUSH1, 38, DUP1, PUSH1, 9, PUSH0, CODECOPY, PUSH0, RETURN]).ops(&code.0);
+    let mut factory = Code::default();
+    factory.ops(&[PUSH1, 47, DUP1, PUSH1, 11, PUSH0, CODECOPY, PUSH0, PUSH0, CREATE, STOP]).ops(&init.0);
+    for (rules, far) in [(Rules::V6, chain(2)), (Rules::V7, chain(1)), (Rules::V7, chain(2))] {
+        let mut genesis = funded();
+        genesis.alloc.insert(contract(0), GenesisAccount::contract(factory.0.clone().into()));
+        let (mut network, mut amounts) = (Network::under(rules, genesis), BTreeSet::new());
+        for number in 0..64 {
+            let forwarder =
+                contract(0).create(network.value(far, Key::Account(contract(0))).as_account().nonce);
+            let leg = |to, (value, length): (u8, usize)| IChains::Leg {
+                chainId: U256::from(far.id(ChainIds::TEST)),
+                to,
+                value: U256::from(value),
+                data: vec![0; length].into(),
+            };
+            let steps =
+                [0, 2, 4].map(|shift| leg(forwarder, [(5, 0), (0, 1), (5, 1), (0, 2)][number >> shift & 3]));
+            let legs = [leg(contract(0), (0, 0))].into_iter().chain(steps).collect();
+            let (to, input) = (SYSTEM_ADDRESS.into(), IChains::runCall { legs }.abi_encode().into());
+            let fields = TxEip1559 { to, input, gas_limit: 900_000, ..network.blank(Signer(0), chain(1)) };
+            let [executed] = network.frame(vec![Signer(0).sign(fields)]).try_into().unwrap();
+            assert!(executed.context.success);
+            amounts.extend(executed.logs.iter().map(|(_, log)| U256::from_be_slice(&log.data).to::<u8>()));
+        }
+        assert_eq!(amounts, if rules == Rules::V6 { [5].into() } else { [0, 5].into() });
+        network.seal();
+        crate::assert_finds(&network.check(None), &[]);
+    }
+}

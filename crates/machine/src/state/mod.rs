@@ -3,6 +3,7 @@
 //! Everything here is emptied when a transaction starts, however the last one ended.
 
 mod journal;
+mod payments;
 mod source;
 mod table;
 
@@ -12,6 +13,7 @@ pub(crate) use source::{PLACEHOLDER, Source};
 use crate::{Touch, code::CodeCache};
 use alloy_primitives::{Address, B256, Bytes, KECCAK256_EMPTY, U256, keccak256};
 use flotilla_protocol::{Account, Chain, Key, Log, Value};
+use payments::Transfer;
 use revm::{bytecode::Bytecode, state::AccountInfo};
 use std::cell::Cell;
 use table::Table;
@@ -33,6 +35,8 @@ pub(crate) struct State {
     pub has_read_slot: Cell<bool>,
     codes_read: Table<(Chain, B256), Value>,
     undo: Vec<Undo>,
+    /// Once the transaction has ended.
+    payments: Vec<Transfer>,
 }
 
 pub(crate) struct AccountCell {
@@ -66,8 +70,9 @@ enum Undo {
     WarmSlot(usize),
     Store(usize, U256),
     Transient(usize, U256),
-    /// It undoes nothing, and is here to go with the call that made it.
-    Paid(AccountIndex, AccountIndex, U256),
+    /// These two undo nothing, and are here to go with the call that made them.
+    Paid(Transfer),
+    Burnt(AccountIndex, U256),
 }
 
 #[derive(Clone, Copy)]
@@ -97,8 +102,18 @@ impl AccountCell {
 
 impl State {
     pub fn clear(&mut self) {
-        let Self { accounts, slots, transient, listed, logs, journal, has_read_slot, codes_read, undo } =
-            self;
+        let Self {
+            accounts,
+            slots,
+            transient,
+            listed,
+            logs,
+            journal,
+            has_read_slot,
+            codes_read,
+            undo,
+            payments,
+        } = self;
         has_read_slot.set(false);
         accounts.clear();
         slots.clear();
@@ -108,6 +123,7 @@ impl State {
         journal.clear();
         codes_read.clear();
         undo.clear();
+        payments.clear();
     }
 
     pub fn checkpoint(&self) -> Checkpoint {
@@ -131,7 +147,7 @@ impl State {
                 Undo::WarmSlot(slot) => self.slots[slot].warm = false,
                 Undo::Store(slot, word) => self.slots[slot].present = word,
                 Undo::Transient(slot, word) => self.transient[slot] = word,
-                Undo::Paid(..) => {}
+                Undo::Paid(_) | Undo::Burnt(..) => {}
             }
         }
     }
@@ -255,26 +271,6 @@ impl State {
             }
         }
         self.accounts.iter().zip(moved).filter_map(|((&(_, address), _), moved)| moved.then_some(address))
-    }
-
-    pub fn note_payment(&mut self, from: AccountIndex, to: AccountIndex, amount: U256) {
-        self.undo.push(Undo::Paid(from, to, amount));
-    }
-
-    /// Each payer, payee and amount in calls that stand, in order. Coin that reaches an account after it was destroyed
-    /// is burnt with it unless it is all passed on, so that is no payment.
-    pub fn coin_payments(&self) -> impl Iterator<Item = (Address, Address, U256)> {
-        let (mut burning, address) = (std::collections::BTreeSet::new(), |it| self.accounts.key(it).1);
-        self.undo.iter().filter_map(move |undo| match *undo {
-            Undo::Destroyed(account) if !self.balance(account).is_zero() => {
-                burning.insert(account);
-                None
-            }
-            Undo::Paid(from, to, amount) if !burning.contains(&to) => {
-                Some((address(from), address(to), amount))
-            }
-            _ => None,
-        })
     }
 
     /// The transaction's reads and writes, once it has ended.

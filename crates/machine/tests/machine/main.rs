@@ -16,6 +16,7 @@ mod history;
 mod legs;
 mod nonce_keys;
 mod p256_checks;
+mod payments;
 mod properties;
 mod proxies;
 mod replay;

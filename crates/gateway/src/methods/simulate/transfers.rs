@@ -1,7 +1,7 @@
 //! `traceTransfers`: each payment of the native coin as an ERC-20 `Transfer` log, as ERC-7528 has it.
 
 use alloy_primitives::Address;
-use flotilla_machine::{COIN_LOG_ADDRESS, COIN_LOG_TOPIC, CallFrame, Scheme, Status};
+use flotilla_machine::{COIN_LOG_ADDRESS, COIN_LOG_TOPIC, CallFrame, Status};
 use flotilla_protocol::{Chain, Log};
 
 const NATIVE_COIN: Address = Address::repeat_byte(0xee);
@@ -14,11 +14,11 @@ pub fn with_logs(root: CallFrame) -> Vec<(Chain, Log)> {
 }
 
 fn visit(frame: CallFrame, logs: &mut Vec<(Chain, Log)>) {
-    let CallFrame { chain, scheme, from, to, value, status: Status::Success, calls, logs: own, .. } = frame
-    else {
+    let value = frame.payment();
+    let CallFrame { chain, from, to, status: Status::Success, calls, logs: own, .. } = frame else {
         return;
     };
-    if !value.is_zero() && !matches!(scheme, Scheme::DelegateCall | Scheme::CallCode) {
+    if !value.is_zero() {
         let topics = [COIN_LOG_TOPIC, from.into_word(), to.into_word()];
         logs.push((
             chain,

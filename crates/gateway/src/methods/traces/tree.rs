@@ -63,16 +63,17 @@ pub fn confine(frame: &mut CallFrame, chain: Chain) -> bool {
         return true;
     }
     (frame.chain, frame.scheme, frame.from, frame.to) = (chain, Scheme::Call, SYSTEM_ADDRESS, SYSTEM_ADDRESS);
-    (frame.value, frame.input, frame.output, frame.logs) = Default::default();
+    (frame.value, frame.paid, frame.input, frame.output, frame.logs) = Default::default();
     !frame.calls.is_empty()
 }
 
-/// Leaves only the calls that moved coin and succeeded, and those that lead to them. Says whether there are any.
+/// Leaves only the calls that paid coin, with the amount paid as their value, and those that lead to them. Says whether
+/// there are any.
 pub fn keep_payments(frame: &mut CallFrame) -> bool {
     frame.calls.retain_mut(keep_payments);
     (frame.input, frame.output) = Default::default();
-    let pays = !frame.value.is_zero() && !matches!(frame.scheme, Scheme::DelegateCall | Scheme::CallCode);
-    frame.status == Status::Success && (pays || !frame.calls.is_empty())
+    frame.value = frame.payment();
+    !frame.value.is_zero() || !frame.calls.is_empty()
 }
 
 /// Logs are numbered on from `earlier_logs`, as in each chain's block.
