@@ -17,6 +17,8 @@ pub fn target(transaction: &Transaction) -> Contract {
 
 /// One contended contract is sure of one part in this many of a call's time limit.
 const SHARES_OF_A_CALL: u32 = 3;
+/// The committer gives up on a transaction after two calls' time. Far more than that was a stop of the process.
+const MOST_SHARES_OWED: u32 = 10 * SHARES_OF_A_CALL;
 
 /// A contract may also have the time that the others are not expected to need.
 #[derive(Default)]
@@ -48,7 +50,9 @@ impl Shares {
     pub fn start_call(&mut self, time: Option<Duration>, transactions: usize) {
         let repaid = self.share.unwrap_or(Duration::MAX);
         self.accounts.retain(|_, account| {
-            let owed = (account.owed + account.longest).saturating_sub(repaid);
+            let owed = (account.owed + account.longest)
+                .min(repaid.saturating_mul(MOST_SHARES_OWED))
+                .saturating_sub(repaid);
             *account = Account { last: account.used, owed, ..Account::default() };
             !(owed + account.last).is_zero()
         });
@@ -118,5 +122,24 @@ impl Marked {
 
     pub fn contains(&self, target: &Contract) -> bool {
         !self.0.is_empty() && self.0.contains_key(target)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stop_in_one_transaction_does_not_bar_its_contract_for_long() {
+        let (mut shares, time) = (Shares::default(), Duration::from_millis(10));
+        let contract = (Chain::new(1).unwrap(), Address::ZERO);
+        shares.start_call(Some(time), 2);
+        shares.charge(contract, Duration::from_secs(45));
+        let barred = (0..100).take_while(|_| {
+            shares.start_call(Some(time), 2);
+            shares.turns_left = 1;
+            shares.is_spent(&contract, || time)
+        });
+        assert!((1..=30).contains(&barred.count()));
     }
 }

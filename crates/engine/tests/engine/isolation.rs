@@ -36,10 +36,13 @@ fn duel() -> Duel {
 }
 
 fn duel_stepping(step: Duration) -> Duel {
+    duel_by(Clock::stepping(step))
+}
+
+fn duel_by(clock: Clock) -> Duel {
     let mut duel = Duel::new();
     let params = Params { chains: CHAINS.len() as u8, base_fee: 7, ..Params::default() };
-    duel.parallel =
-        Engine::parallel(params, Options::new(NonZeroUsize::MIN)).unwrap().with_clock(Clock::stepping(step));
+    duel.parallel = Engine::parallel(params, Options::new(NonZeroUsize::MIN)).unwrap().with_clock(clock);
     let start = asm().ops(&[PUSH0, BLOCKHASH, BLOBHASH, POP]).load(0).ops(&[PUSH0, MSTORE]);
     let round = asm().push(32).ops(&[PUSH0, KECCAK256, PUSH0, MSTORE]);
     duel.install(HOME, GRINDER, &until_spent(start, round).ops(&[PUSH0, MLOAD]).save(0).0, 0);
@@ -148,6 +151,45 @@ fn in_strict_order_long_transactions_run_aside_too() {
         offer = frame(duel, &offer, STRICT).iter().map(|(index, _)| offer[*index].clone()).collect();
     }
     assert_eq!((offer.len(), duel.parallel.stats().aside), (0, 4));
+}
+
+#[test]
+fn a_redo_of_long_transactions_ends_wherever_another_reorg_restarts_it() {
+    for calls_before in 1..10 {
+        let duel = &mut duel();
+        let (owed, fork) = (
+            Vec::from_iter((0..4).map(|sender| send(duel, sender, GRINDER, TX_GAS_CAP))),
+            duel.state.clone(),
+        );
+        let left = [calls_before, 100].map(|calls| {
+            let mut offer = owed.clone();
+            duel.state = fork.clone();
+            for _ in 0..calls {
+                offer = frame(duel, &offer, STRICT).iter().map(|(index, _)| offer[*index].clone()).collect();
+            }
+            offer.len()
+        });
+        assert_eq!(left[1], 0, "it was restarted after {calls_before} calls");
+    }
+}
+
+#[test]
+fn a_time_with_no_calls_does_not_count_as_a_reservations() {
+    let clock = Clock::stepping(STEP);
+    let duel = &mut duel_by(clock.clone());
+    duel.install(HOME, OTHER, &asm().ops(&[PUSH0; 5]).address(GRINDER).push(30_000).ops(&[CALL]).0, 0);
+    let (long, mut short) = (send(duel, 0, GRINDER, TX_GAS_CAP), send(duel, 1, OTHER, 100_000));
+    let mut has_paused = false;
+    calls_to_include(duel, long, |duel, _| {
+        if frame(duel, std::slice::from_ref(&short), FREE).is_empty() {
+            short = send(duel, 1, OTHER, 100_000);
+        } else if !std::mem::replace(&mut has_paused, true) {
+            let resumes_at = clock.now() + Duration::from_secs(60);
+            while clock.now() < resumes_at {}
+            duel.state.set(HOME, Key::Storage(GRINDER, U256::ZERO), Value::word(U256::ONE));
+        }
+    });
+    assert!(has_paused);
 }
 
 #[test]

@@ -138,12 +138,14 @@ impl Aside {
                 (entry.stage, entry.runs) = (Stage::Ready(copies.into_keys().collect()), entry.runs - 1);
             }
         }
-        self.entries.retain(|_, entry| is_offered(entry, ABANDONED_AFTER));
-        if let Some(holder) = self.reservation.holder()
-            && !self.entries.get(&holder).is_some_and(|entry| is_offered(entry, LAPSES_AFTER))
-        {
-            self.reservation.release(holder, self.now);
+        if let Some(holder) = self.reservation.holder() {
+            // It ended then, however long it has been since the last call.
+            let lapses_at = self.entries.get(&holder).map_or(self.now, |entry| entry.offered + LAPSES_AFTER);
+            if lapses_at <= self.now {
+                self.reservation.release(holder, lapses_at);
+            }
         }
+        self.entries.retain(|_, entry| is_offered(entry, ABANDONED_AFTER));
         if limits.time == Duration::MAX { HashSet::default() } else { self.entries.keys().copied().collect() }
     }
 
@@ -253,8 +255,10 @@ impl Aside {
         if is_overdue(entry.admitted, MAX_STAY) {
             return OVERLOADED;
         }
+        // In strict order nothing yields to a reservation, and its holder could be behind the one that waits for it.
+        let reserves = entry.is_contended && self.limits.order != Order::Strict;
         if !self.threads.has_room(&(chain, contract), entry.runs > 0)
-            || (entry.is_contended && !self.reservation.take(hash, keys, self.now))
+            || (reserves && !self.reservation.take(hash, keys, self.now))
         {
             return throttled;
         }
