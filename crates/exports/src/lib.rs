@@ -8,6 +8,7 @@ pub mod envelope;
 mod feed;
 mod horizon;
 mod lineage;
+mod owner;
 mod past;
 mod publisher;
 mod store;
@@ -54,6 +55,11 @@ pub enum Error {
          stays so, delete it: {cause}"
     )]
     Doubtful { slot: u64, cause: Box<Error> },
+    #[error(
+        "{0} belongs to a copy of this network with another history and other archives, so publish to another URL. If \
+         that copy is gone for good, delete exports/owner.json there"
+    )]
+    OtherOwner(String),
     #[error("the log has given up slots that were final")]
     WentBack,
     #[error("the saved progress is damaged, or is another network's")]

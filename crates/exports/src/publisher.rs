@@ -7,7 +7,9 @@
 use crate::{
     Error, Exports, Past, Result, in_thread,
     lineage::{self, Shelf},
+    owner::Owner,
 };
+use flotilla_archive::Location;
 use flotilla_protocol::{RecordHash, Slot, SlotInfo, rpc::shard::ShardError};
 use flotilla_verifier::{Export, FetchError, RootPair, Sources, Trusted};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -61,9 +63,15 @@ impl Publisher {
     }
 
     async fn run_on_one_history(&self, whole: impl FnMut(Slot)) -> Result<Infallible> {
-        let anchor = self.anchor(self.sources.log.status().await?.finalized).await?;
+        let status = self.sources.log.status().await?;
+        let owner = Owner::new(status.history, &Location::parse_all(&self.sources.cluster.archives)?);
+        let (anchor, is_named) =
+            (self.anchor(status.finalized).await?, self.exports.check_owner(&owner).await?);
         *self.passed.lock() = anchor;
         lineage::settle(self, self.exports.slots().await?).await?;
+        if !is_named {
+            self.exports.put_owner(&owner).await?;
+        }
         tokio::select! {
             ended = self.follow() => ended,
             never = self.keep(whole) => Ok(never),

@@ -4,11 +4,12 @@
 //! |---|---|
 //! | `genesis.json`, `population.json` | the files of those names |
 //! | `params.json` | the network's parameters. It is written after those |
+//! | `owner.json` | the [`Owner`] |
 //! | `slots/<slot>` | a final record, its roots, its witnesses and a publisher's signature, in an [envelope](crate::envelope) |
 //! | `given-up/<slot>-<record>` | what `slots/<slot>` held until a restore or a vouch gave that record up. Nothing reads it |
 //! | `first/<slot>` | nothing. The highest names the first slot that is kept, and is written before any below it is deleted |
 
-use crate::{Error, Result, envelope, in_thread};
+use crate::{Error, Result, envelope, in_thread, owner::Owner};
 use alloy_primitives::{Address, B256, Signature};
 use bytes::Bytes;
 use flotilla_archive::{Folder, S3Keys};
@@ -26,6 +27,7 @@ use std::{
 const PARAMS: &str = "exports/params.json";
 const GENESIS: &str = "exports/genesis.json";
 const POPULATION: &str = "exports/population.json";
+const OWNER: &str = "exports/owner.json";
 const SLOTS: &str = "exports/slots";
 const GIVEN_UP: &str = "exports/given-up";
 const FIRST: &str = "exports/first";
@@ -105,6 +107,20 @@ impl Exports {
         self.folder.put(POPULATION, files.population).await?;
         let params = serde_json::to_vec_pretty(&self.params).expect("parameters serialise");
         Ok(self.folder.put(PARAMS, params.into()).await?)
+    }
+
+    /// Fails if the store is another copy's. Says whether it names this very owner.
+    pub(crate) async fn check_owner(&self, owner: &Owner) -> Result<bool> {
+        let Some(bytes) = self.folder.find(OWNER).await? else { return Ok(false) };
+        let earlier = serde_json::from_slice(&bytes).or(Err(Error::Damaged(OWNER.into())))?;
+        owner
+            .succeeds(&earlier)
+            .then_some(*owner == earlier)
+            .ok_or_else(|| Error::OtherOwner(self.name().into()))
+    }
+
+    pub(crate) async fn put_owner(&self, owner: &Owner) -> Result<()> {
+        Ok(self.folder.put(OWNER, serde_json::to_vec_pretty(owner).expect("it serialises").into()).await?)
     }
 
     /// They are not checked.

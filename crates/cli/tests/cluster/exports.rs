@@ -431,3 +431,41 @@ fn nothing_is_stored_above_exports_that_a_restore_may_have_given_up() {
     });
     Running::start(audit, &rig.path("audit.log")).verifies(height + FIRST_BLOCK + 2);
 }
+
+#[test]
+fn the_publisher_of_a_restored_copy_leaves_the_networks_exports_alone() {
+    let mut rig = Rig::new("300");
+    let mut publisher = rig.publisher("first.log", &[]);
+    publisher.prints("ready");
+    let busy = rig.send(0);
+    rig.auditor().verifies(busy + 2);
+    drop(publisher);
+    rig.cluster.stop();
+    let stored = rig.runtime.block_on(rig.exports().slots()).unwrap();
+
+    // From here on the directory is the copy, whose archive is elsewhere and older.
+    rig.lose_records(busy);
+    let open = |prefix| Folder::open(&rig.server.url(prefix), Some(S3Server::keys())).unwrap();
+    let (archive, copy, mut folders) = (open("archive"), open("copy"), vec![String::new()]);
+    while let Some(folder) = folders.pop() {
+        let listed = rig.runtime.block_on(archive.list(&folder)).unwrap();
+        folders.extend(listed.folders.iter().map(|name| format!("{folder}{name}/")));
+        for name in listed.objects.iter().map(|name| format!("{folder}{name}")) {
+            rig.runtime.block_on(async { copy.put(&name, archive.get(&name).await?).await }).unwrap();
+        }
+    }
+    let config = fs::read_to_string(rig.path("config.toml")).unwrap();
+    fs::write(rig.path("config.toml"), config.replace("records/archive", "records/copy")).unwrap();
+    fs::remove_dir_all(rig.path("data")).unwrap();
+    exits(0, &mut rig.cluster.command(&["restore", "--force"]));
+    rig.cluster.resume(&[]);
+
+    let mut publisher = rig.publisher("second.log", &[]);
+    let has_judged = |printed: String| printed.contains("owner.json") || printed.contains("ready:");
+    until("it has looked", || has_judged(publisher.printed()).then_some(()));
+    assert_eq!(rig.runtime.block_on(rig.exports().slots()).unwrap(), stored);
+    assert!(rig.runtime.block_on(rig.bucket.list("exports/given-up")).unwrap().objects.is_empty());
+
+    rig.runtime.block_on(rig.bucket.delete("exports/owner.json")).unwrap();
+    publisher.prints("ready:");
+}
