@@ -114,21 +114,26 @@ impl<'a> Call<'a> {
 }
 
 pub fn reply(id: &RawValue, result: Result<Json, RpcError>) -> Json {
+    reply_to(id.get(), result)
+}
+
+/// The same, given the id's JSON.
+pub fn reply_to(id: &str, result: Result<Json, RpcError>) -> Json {
     let (field, json) = match result {
         Ok(json) => (r#","result":"#, json),
         Err(error) => (r#","error":"#, error.into_json()),
     };
-    json.enclosed(&[REPLY_START, id.get(), field], "}")
+    json.enclosed(&[REPLY_START, id, field], "}")
 }
 
 /// The same for a send's receipt, which is written in its place.
-pub fn receipt_reply(id: &RawValue, receipt: &HomeReceipt) -> Json {
-    render::enclosed_receipt(receipt.view(), &[REPLY_START, id.get(), r#","result":"#], "}")
+pub fn receipt_reply(id: &str, receipt: &HomeReceipt) -> Json {
+    render::enclosed_receipt(receipt.view(), &[REPLY_START, id, r#","result":"#], "}")
 }
 
 /// The same for a short error that many replies share.
-pub fn error_reply(id: &RawValue, error: &Json) -> Json {
-    [REPLY_START, id.get(), r#","error":"#, error.start(), "}"].concat().into()
+pub fn error_reply(id: &str, error: &Json) -> Json {
+    [REPLY_START, id, r#","error":"#, error.start(), "}"].concat().into()
 }
 
 /// The reply to a request whose id could not be read.

@@ -16,10 +16,9 @@ use std::{
 const COHORT: usize = 16;
 /// A line may always have this many in flight, and starts to refuse only at twice that, or at `MANY` while it is served.
 const FEW: f64 = 64.0;
-/// And this many more than it serves in a span, or half a span's more if that is less. Lines that all have more than they may
-/// take converge on rates in the ratio of these.
+/// And this many more than it serves in a span, times its weight, or half a span's more if that is less. That moves the rates of
+/// lines that all have more than they may take towards the ratio of their weights.
 const MANY: f64 = 512.0;
-const MANY_IN_OWN_LINE: f64 = MANY / 5.0;
 /// During a fault, what is in flight may grow this many times as fast as sends were served before it.
 const HEADROOM: u32 = 2;
 /// How slowly the usual rate falls, and the usual wait rises.
@@ -75,8 +74,8 @@ impl Flight {
         Self { usual_rate: self.usual_rate, usual_wait: self.usual_wait, ..Self::default() }
     }
 
-    /// Gives the number of the send's cohort, if there is room.
-    pub fn admit(&mut self, tuning: &Tuning, now: Instant) -> Option<u64> {
+    /// Whether it has no room for a send, which then counts as refused.
+    pub fn refuses(&mut self, now: Instant) -> bool {
         let queued = self.counted.saturating_sub(self.parked) as f64;
         let least = if self.is_stalled { 2.0 * FEW } else { MANY };
         let is_full = match self.limit {
@@ -85,8 +84,12 @@ impl Flight {
         };
         if is_full {
             self.limit.get_or_insert(Limit { places: queued, refused_at: now }).refused_at = now;
-            return None;
         }
+        is_full
+    }
+
+    /// Gives the number of the send's cohort.
+    pub fn admit(&mut self, tuning: &Tuning, now: Instant) -> u64 {
         let is_closed = |it: &Cohort| it.served + it.waiting >= COHORT && now >= it.first_at + tuning.report;
         if self.cohorts.back().is_none_or(is_closed) {
             self.cohorts.push_back(Cohort { first_at: now, last_at: now, served: 0, waiting: 0 });
@@ -95,7 +98,7 @@ impl Flight {
         self.cohorts[newest].last_at = now;
         self.cohorts[newest].waiting += 1;
         self.counted += 1;
-        Some(self.dropped + newest as u64)
+        self.dropped + newest as u64
     }
 
     /// `served` spans its wait, unless it was refused.
@@ -112,7 +115,7 @@ impl Flight {
         let Some(at) = cohort.checked_sub(self.dropped).map(|at| at as usize) else { return };
         let cohort = &mut self.cohorts[at];
         (cohort.served, cohort.waiting) = (cohort.served + usize::from(served.is_some()), cohort.waiting - 1);
-        self.counted -= 1;
+        (self.counted, self.parked) = (self.counted - 1, self.parked.saturating_sub(1));
         let mut overtaken = if cohort.served >= cohort.waiting.max(COHORT / 2) { at + 1 } else { 0 };
         while let Some(oldest) = self.cohorts.pop_front_if(|oldest| overtaken > 0 || oldest.waiting == 0) {
             (self.counted, self.dropped) = (self.counted - oldest.waiting, self.dropped + 1);
@@ -121,12 +124,13 @@ impl Flight {
     }
 
     /// Call it often.
-    pub fn follow(&mut self, path: Path, is_common: bool, elapsed: Duration, tuning: &Tuning, now: Instant) {
+    pub fn follow(&mut self, path: Path, weight: f64, elapsed: Duration, tuning: &Tuning, now: Instant) {
         let kept = |memory| (-elapsed.div_duration_f64(memory)).exp();
         let (served, waited) = (std::mem::take(&mut self.served), std::mem::take(&mut self.waited));
         self.rate = self.rate * kept(tuning.span) + f64::from(served) / tuning.span.as_secs_f64();
         self.limit.take_if(|limit| now >= limit.refused_at + tuning.linger);
-        self.parked = path.parked;
+        // The builder stops counting a send before its answer is here. Until then it would pass for an old backlog.
+        self.parked = self.parked.max(path.parked).min(self.counted);
 
         // A span that is shorter than the path would shrink the window with every round trip.
         let least_wait = self.usual_wait.unwrap_or_default().max(path.commit_wait);
@@ -158,8 +162,7 @@ impl Flight {
         if let Some(limit) = &mut self.limit {
             let [prompt, most] =
                 [span, span.mul_f64(1.5).min(tuning.longest_span)].map(|time| self.rate * time.as_secs_f64());
-            let many = if is_common { MANY } else { MANY_IN_OWN_LINE };
-            limit.places = limit.places.max(FEW + most.min(prompt + many));
+            limit.places = limit.places.max(FEW + most.min(prompt + MANY * weight));
         }
     }
 

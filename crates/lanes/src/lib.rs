@@ -22,6 +22,7 @@ mod pace;
 mod precedence;
 mod queue;
 mod recent;
+mod share;
 mod tuning;
 mod windows;
 

@@ -16,6 +16,7 @@ use crate::{
     arrivals::Arrivals,
     line::{Line, Turn},
     precedence::Precedence,
+    share::{USUAL_PARTS, is_family, parts},
 };
 use flotilla_protocol::rpc::builder::{Backlog, Lane, LineId};
 use foldhash::HashMap;
@@ -29,11 +30,6 @@ pub const LONG_GAS: u64 = 1_000_000;
 const MOST_THROTTLED_LINES: usize = 6;
 /// The most lanes of that shared line that gateways are told of. The rest are refused only at their deadlines.
 const MOST_REPORTED_LANES: usize = 1_024;
-/// While the common line leaves no room at all, the others go before it in one turn of this many. Those that are
-/// overloaded do so less often, which leaves five sixths of the capacity to the common line. That does not hold for a
-/// family, which in a general surge is only the commonest kind of traffic, such as all cross-chain payments.
-const LEAD_EVERY: u32 = 3;
-const OVERLOADED_LEAD_EVERY: u32 = 6;
 
 /// The caller keeps each line's items in a `Q`, and reports how many there are.
 pub struct Lines<Q> {
@@ -189,9 +185,11 @@ impl<Q: Default> Lines<Q> {
         let are_others_behind = self.all().any(|(id, line)| id != LineId::Priority && line.left() > 0);
         self.precedence.are_others_behind = are_others_behind;
         let tuning = &self.tuning;
-        let is_storm = |(id, line): (&LineId, &Line<Q>)| line.is_overloaded && !is_family(id);
-        let are_storms = self.others.iter().filter(|(_, line)| line.left() > 0).all(is_storm);
-        let period = if are_storms { OVERLOADED_LEAD_EVERY } else { LEAD_EVERY };
+        // While the common line leaves no room at all, the others go before it in one turn of this many.
+        let owed =
+            |(id, line): (&LineId, &Line<Q>)| if line.is_overloaded { parts(*id) } else { USUAL_PARTS };
+        let waiting = self.others.iter().filter(|(_, line)| line.left() > 0);
+        let period = waiting.map(owed).min().unwrap_or(u32::MAX).max(USUAL_PARTS);
         let mut behind: Vec<_> = self.others.values_mut().filter(|line| line.left() > 0).collect();
         let is_any_behind = !behind.is_empty();
         behind.retain(|line| line.turn.finished > 0);
@@ -220,7 +218,7 @@ impl<Q: Default> Lines<Q> {
             return;
         }
         (self.ticked, self.ticks) = (Some(now), self.ticks + 1);
-        let is_one_lane = |line: &LineId| matches!(line, LineId::Own(_)) && !is_family(line);
+        let is_one_lane = |line: &LineId| matches!(line, LineId::Own(_)) && !is_family(*line);
         self.arrivals.next_window(self.others.keys().any(is_one_lane));
         self.others.retain(|id, line| {
             std::mem::take(&mut line.is_needed) || line.waiting > 0 || *id == LineId::Priority
@@ -253,10 +251,6 @@ impl<Q: Default> Lines<Q> {
     fn line(&mut self, line: LineId) -> &mut Line<Q> {
         self.others.get_mut(&line).unwrap_or(&mut self.common)
     }
-}
-
-fn is_family(line: &LineId) -> bool {
-    matches!(line, LineId::Own(lane) if *lane == lane.family())
 }
 
 pub(crate) fn choose_line(lane: Lane, is_overflow: bool, is_open: impl Fn(LineId) -> bool) -> LineId {

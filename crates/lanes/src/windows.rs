@@ -7,7 +7,7 @@
 //! free only once a transaction has its answer, and the reports move the limit to where the queue's wait is the target. It
 //! moves relative to what is in flight, so work that waits for an early nonce or a distant log cancels out.
 
-use crate::{Tuning, flight::Flight, lines::choose_line};
+use crate::{Tuning, flight::Flight, lines::choose_line, share::weight};
 use flotilla_protocol::{
     Overload,
     rpc::builder::{Backlog, Lane, LineId},
@@ -107,6 +107,14 @@ impl Windows {
 
     /// Takes a place for a new transaction.
     pub fn admit(&mut self, lane: Lane, now: Instant) -> Result<Place, Overload> {
+        let line = self.line_with_room(lane, now)?;
+        let window = self.windows.get_mut(&line).expect("it has room");
+        window.in_flight += 1;
+        Ok(Place { line, cohort: window.flight.admit(&self.tuning, now), since: now })
+    }
+
+    /// The line in which it would have one. An error counts as a refusal.
+    pub fn line_with_room(&mut self, lane: Lane, now: Instant) -> Result<LineId, Overload> {
         let is_open = |line| self.windows.get(&line).is_some_and(|window: &Window| !window.is_retired);
         let line = choose_line(lane, self.overflow.binary_search(&lane).is_ok(), is_open);
         let window = self.windows.entry(line).or_default();
@@ -123,9 +131,7 @@ impl Windows {
             limit.places += (idle_for.div_duration_f64(self.tuning.response).exp2() - 1.0) / 8.0;
             return Err(limit.reason);
         }
-        let cohort = window.flight.admit(&self.tuning, now).ok_or(self.reason)?;
-        window.in_flight += 1;
-        Ok(Place { line, cohort, since: now })
+        if window.flight.refuses(now) { Err(self.reason) } else { Ok(line) }
     }
 
     /// Frees the place of a transaction that has its answer. A refused one has no `served_at`.
@@ -164,7 +170,7 @@ impl Windows {
         let elapsed = now.saturating_duration_since(self.followed.replace(now).unwrap_or(now));
         self.reason = path.reason;
         for (line, window) in &mut self.windows {
-            window.flight.follow(path, *line == LineId::Common, elapsed, &self.tuning, now);
+            window.flight.follow(path, weight(*line), elapsed, &self.tuning, now);
         }
         // Silence says nothing of capacity. If the network was keeping up, sends wait for the next builder. If not, that
         // builder inherits no more than the windows hold.

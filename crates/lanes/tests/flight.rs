@@ -1,7 +1,10 @@
 //! Gateways' windows in front of a bottleneck that reports nothing, in steps of 2 ms.
 
 use flotilla_lanes::{Path, Place, Tuning, Windows};
-use flotilla_protocol::rpc::builder::Lane;
+use flotilla_protocol::{
+    Overload,
+    rpc::builder::{Backlog, Lane, LineId},
+};
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
@@ -23,12 +26,15 @@ struct Spell {
     /// One send in this many waits 5 s for an earlier nonce, and nobody says so.
     early_every: u64,
     is_recovering: bool,
+    /// One send in this many has a line of its own.
+    apart: Option<(u64, Lane, LineId)>,
 }
 
 #[derive(Debug, Default)]
 struct Tally {
     served: [f64; GATEWAYS],
     refused: u64,
+    admitted_apart: f64,
     longest_ms: u128,
 }
 
@@ -57,6 +63,7 @@ fn spell(seconds: f64, offered: f64, capacity: f64) -> Spell {
         commit_ms: 0,
         early_every: u64::MAX,
         is_recovering: false,
+        apart: None,
     }
 }
 
@@ -82,11 +89,17 @@ impl Network {
             self.now += STEP;
             let (now, commit_wait) = (self.now, Duration::from_millis(spell.commit_ms));
             let path = Path { is_recovering: spell.is_recovering, commit_wait, ..Path::default() };
-            self.gateways.iter_mut().filter(|it| it.is_due(now)).for_each(|it| it.follow(&[], path, now));
+            let waits = spell.apart.iter().map(|(.., line)| (*line, Duration::ZERO)).collect();
+            let lines = Backlog { waits, overflow: Vec::new() };
+            let stages = Vec::from_iter(spell.apart.map(|_| (Overload::Execution, &lines)));
+            self.gateways.iter_mut().filter(|it| it.is_due(now)).for_each(|it| it.follow(&stages, path, now));
             for _ in 0..due(spell.offered) {
                 self.sent += 1;
                 let gateway = (self.sent.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize % GATEWAYS;
-                match self.gateways[gateway].admit(Lane(0), now) {
+                let apart = spell.apart.filter(|(every, ..)| self.sent.is_multiple_of(*every));
+                let admitted = self.gateways[gateway].admit(apart.map_or(Lane(0), |(_, lane, _)| lane), now);
+                tally.admitted_apart += f64::from(admitted.is_ok() && apart.is_some());
+                match admitted {
                     Ok(place) if self.sent.is_multiple_of(spell.early_every) => {
                         self.early.push_back((now + Duration::from_secs(5), gateway, place))
                     }
@@ -163,6 +176,30 @@ fn an_overload_is_served_at_capacity_and_its_wait_stays_short() {
             assert!(!network.gateways.iter().any(Windows::is_surging), "{case}");
         }
     }
+}
+
+/// The part of the capacity that a line gets, once a surge of `times` the capacity has settled. It has a fifth of that.
+fn share_in_a_surge(times: f64, lane: Lane, line: LineId) -> f64 {
+    let surge =
+        |seconds| Spell { apart: Some((5, lane, line)), ..spell(seconds, times * 50_000.0, 50_000.0) };
+    let mut network = Network::new();
+    network.run(surge(6.0));
+    network.run(surge(10.0)).admitted_apart / (10.0 * 50_000.0)
+}
+
+#[test]
+fn priority_calls_get_more_of_a_bottleneck_than_a_family_and_that_more_than_a_storm() {
+    let [family, storm] = [Lane(7), Lane(1).in_family(Lane(7))].map(|lane| (lane, LineId::Own(lane)));
+    let lines = [(Lane::PRIORITY, LineId::Priority), family, storm];
+    let shares = lines.map(|(lane, line)| share_in_a_surge(3.0, lane, line));
+    assert!(shares.is_sorted_by(|more, less| *more > 1.1 * less), "{shares:?}");
+}
+
+#[test]
+#[should_panic(expected = "N1074:")]
+fn known_n1074_priority_calls_that_need_under_half_of_a_bottleneck_are_all_served_in_a_surge() {
+    let share = share_in_a_surge(2.0, Lane::PRIORITY, LineId::Priority);
+    assert!(share > 0.399, "N1074: they need 0.4 of the capacity, and get {share}");
 }
 
 #[test]

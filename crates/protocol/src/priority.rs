@@ -2,8 +2,7 @@
 //!
 //! They decide only where a transaction waits. So no record has them, and a redo knows nothing of them.
 
-use crate::{Chain, Transaction};
-use alloy_consensus::Transaction as _;
+use crate::Chain;
 use alloy_primitives::{Address, Selector};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -53,15 +52,17 @@ impl Priorities {
         }
     }
 
-    /// Only what the transaction itself calls counts, since that is all that its bytes show.
-    pub fn cover(&self, transaction: &Transaction) -> bool {
-        let (chain, envelope) = (transaction.home, &transaction.envelope);
-        let is_named = |(address, selector): (Address, &[u8; 4])| {
-            self.calls.binary_search(&PriorityCall { chain, address, selector: selector.into() }).is_ok()
-        };
-        !self.calls.is_empty()
-            && envelope.gas_limit() <= PRIORITY_GAS
-            && envelope.to().zip(envelope.input().first_chunk()).is_some_and(is_named)
+    pub fn cover(&self, call: &PriorityCall) -> bool {
+        self.calls.binary_search(call).is_ok()
+    }
+}
+
+impl PriorityCall {
+    /// What the operator would have to name. Only what a transaction itself calls counts, since that is all that its
+    /// bytes show.
+    pub fn of(chain: Chain, to: Option<Address>, input: &[u8], gas_limit: u64) -> Option<Self> {
+        let (address, selector) = to.zip(input.first_chunk()).filter(|_| gas_limit <= PRIORITY_GAS)?;
+        Some(Self { chain, address, selector: selector.into() })
     }
 }
 

@@ -287,7 +287,7 @@ impl Ledger {
         self.newest_first().find_map(|held| Some((held.place(hash)?, held)))
     }
 
-    fn newest_first(&self) -> impl Iterator<Item = &HeldSlot> {
+    pub fn newest_first(&self) -> impl Iterator<Item = &HeldSlot> {
         [&self.open].into_iter().chain(self.sealed.iter().rev().map(|(_, held)| held))
     }
 

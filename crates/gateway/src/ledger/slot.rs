@@ -62,7 +62,8 @@ impl HeldSlot {
         self.index.len()
     }
 
-    pub(super) fn place(&self, hash: &TxHash) -> Option<Place> {
+    #[inline]
+    pub fn place(&self, hash: &TxHash) -> Option<Place> {
         self.index.place(hash)
     }
 

@@ -26,6 +26,7 @@ mod receipts;
 mod record_pieces;
 mod revisions;
 mod send_batches;
+mod send_form;
 mod sends;
 mod silent;
 mod simulate;

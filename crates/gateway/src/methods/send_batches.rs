@@ -6,6 +6,7 @@
 use super::{
     Api, Client, Origin,
     receipts::SHORT_BYTES,
+    send_form::{Id, SendReader},
     sends::{Asked, Wishes, timed_out},
     verdict::{Failure, Known, Method, verdict},
 };
@@ -13,26 +14,26 @@ use crate::{
     block::Placed,
     error::RpcError,
     limits,
-    message::{Call, Message, error_reply, receipt_reply, reply},
+    message::{error_reply, receipt_reply, reply_to},
     mirror::Seen,
     render::Json,
-    send::{self, Inbox, Outcome, Pass, Terms, Waiter},
+    send::{self, Inbox, Outcome, Pass, Target, Terms, Waiter},
 };
-use alloy_primitives::Bytes;
-use flotilla_protocol::{KeccakBatch, MAX_TX_BYTES, Refusal};
+use alloy_primitives::{Bytes, TxHash};
+use flotilla_protocol::{KeccakBatch, Refusal};
 use foldhash::HashMap;
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, ready},
     stream::FuturesUnordered,
 };
-use serde_json::value::RawValue;
 use std::{
     collections::VecDeque,
     pin::Pin,
     sync::Arc,
     task::{Context, Poll},
     time::Duration,
+    vec,
 };
 use tokio::{
     task::coop::unconstrained,
@@ -43,11 +44,16 @@ use tokio::{
 const TIMEOUT_STEP: Duration = Duration::from_millis(100);
 /// An idle socket keeps room for no more sends than this.
 const KEPT: usize = 16;
+/// This many are hashed and admitted at a time, so that they stay in the core's cache.
+const CHUNK: usize = 32;
 
 pub struct SendBatches<'a> {
     client: &'a Client,
+    reader: SendReader,
     /// Since the last [`Self::submit`].
-    gathered: Vec<(Request, Bytes, Wishes)>,
+    gathered: Vec<Gathered>,
+    /// Some of its last sends were refused, so it is likely that the next need not be decoded.
+    pub is_refused: bool,
     /// By their numbers in the inbox.
     awaited: HashMap<u64, Awaited>,
     numbered: u64,
@@ -62,9 +68,11 @@ pub struct SendBatches<'a> {
 }
 
 struct Request {
-    id: Box<RawValue>,
+    id: Id,
     weight: usize,
 }
+
+type Gathered = (Request, Bytes, Wishes);
 
 struct Awaited {
     request: Request,
@@ -96,7 +104,7 @@ impl Request {
             Ok((receipt, pass)) => (Ok(receipt), Some(pass)),
             Err(error) => (Err(error), None),
         };
-        Answered { weight: self.weight, text: reply(&self.id, result), pass, is_overloaded }
+        Answered { weight: self.weight, text: reply_to(self.id.json(), result), pass, is_overloaded }
     }
 }
 
@@ -105,7 +113,9 @@ impl<'a> SendBatches<'a> {
         let (gathered, awaited, inbox, outcomes, screens, others, answered) = Default::default();
         Self {
             client,
+            reader: SendReader::default(),
             gathered,
+            is_refused: false,
             awaited,
             numbered: 0,
             inbox,
@@ -120,45 +130,73 @@ impl<'a> SendBatches<'a> {
     /// Takes a message if it is a lone sync send of the usual kind. All that it takes must be [submitted](Self::submit).
     pub fn gather(&mut self, message: &[u8], weight: usize) -> bool {
         let is_served = self.client.api.sender.is_some() && matches!(self.client.origin, Origin::Client(..));
-        if is_served
-            && !super::is_batch(message)
-            && let Ok(Message::Single(Call { id: Some(id), method, params, .. })) = Message::parse(message)
-            && method == "eth_sendRawTransactionSync"
-            && let Ok((raw, wishes @ Wishes { timeout: None, .. })) = Wishes::parse(params.map(RawValue::get))
-            && raw.len() <= MAX_TX_BYTES
-        {
-            self.gathered.push((Request { id: id.to_owned(), weight }, raw, wishes));
-            return true;
-        }
-        false
+        let Some((id, raw, wishes)) = is_served.then(|| self.reader.read(message)).flatten() else {
+            return false;
+        };
+        self.gathered.push((Request { id, weight }, raw, wishes));
+        true
     }
 
     /// Their waits count from `read_at`.
     pub fn submit(&mut self, read_at: Instant) {
-        if self.gathered.is_empty() {
-            return;
+        let (mut gathered, mut shed) = (std::mem::take(&mut self.gathered).into_iter(), Vec::new());
+        while gathered.len() > 0 {
+            let mut hashes = KeccakBatch::default();
+            gathered.as_slice().iter().take(CHUNK).for_each(|(_, raw, _)| hashes.push(raw));
+            let (hashes, shed_before) = (hashes.finish(), shed.len());
+            self.admit(&mut gathered, &hashes, read_at, &mut shed);
+            self.is_refused = shed.len() > shed_before;
         }
-        let (client, gathered) = (self.client, std::mem::take(&mut self.gathered));
+        if !shed.is_empty() {
+            let api = &self.client.api;
+            let seen = api.sender().screen(shed.iter().map(|it| (it.asked.home, it.asked.hash)).collect());
+            self.screens.push(unconstrained(seen.map(|seen| (shed, seen))).boxed());
+        }
+    }
+
+    /// Takes as many of `gathered` as it has `hashes` for.
+    fn admit(
+        &mut self,
+        gathered: &mut vec::IntoIter<Gathered>,
+        hashes: &[TxHash],
+        read_at: Instant,
+        shed: &mut Vec<Shed>,
+    ) {
+        let client = self.client;
         let (api, connection, fence) = (&*client.api, &client.connection, client.api.mirror.fence.level());
-        let mut hashes = KeccakBatch::default();
-        gathered.iter().for_each(|(_, raw, _)| hashes.push(raw));
-        let (mut sends, mut requests) =
-            (Vec::with_capacity(gathered.len()), Vec::with_capacity(gathered.len()));
-        for ((request, raw, wishes), hash) in gathered.into_iter().zip(hashes.finish()) {
-            let terms = Terms { refusal: client.refusal_of_sync_send(), expires_at_ms: wishes.expires_at_ms };
-            match api.decode(client.chain, hash, raw).map(|it| (wishes.asked(&it, read_at, fence), it)) {
+        let refusals = Vec::from_iter(hashes.iter().map(|_| client.refusal_of_sync_send()));
+        let mut excess = match self.is_refused && refusals.iter().all(Option::is_none) {
+            true => self.excess(gathered.as_slice(), hashes, read_at).into_iter(),
+            false => Default::default(),
+        };
+        let (mut sends, mut requests) = (Vec::new(), Vec::new());
+        for ((&hash, refusal), (request, raw, wishes)) in hashes.iter().zip(refusals).zip(gathered) {
+            if let Some((sent, refusal)) = excess.next().flatten() {
+                shed.push(Shed { request, asked: wishes.asked(sent, read_at, fence), refusal });
+                continue;
+            }
+            let terms = Terms { refusal, expires_at_ms: wishes.expires_at_ms };
+            match api
+                .decode(client.chain, hash, raw)
+                .map(|it| (wishes.asked((it.home, hash), read_at, fence), it))
+            {
                 Err(error) => self.answered.push_back(request.answer(api, Err(error))),
                 Ok((asked, transaction)) if api.sender().has_likely_executed(&hash) => {
                     self.hand_on(request, asked, api.find_or_send(connection, transaction, terms));
                 }
                 Ok((asked, transaction)) => {
+                    sends.reserve(hashes.len() - sends.len());
                     sends.push((transaction, terms, Waiter::InBatch(self.inbox.clone(), self.numbered)));
+                    requests.reserve(hashes.len() - requests.len());
                     requests.push((self.numbered, request, asked));
                     self.numbered += 1;
                 }
             }
         }
-        let (answering, mut shed) = (api.sender().answering(), Vec::new());
+        if sends.is_empty() {
+            return;
+        }
+        let answering = api.sender().answering();
         let taken = api.sender().send_all(sends, read_at.into_std());
         for ((number, request, asked), taken) in requests.into_iter().zip(taken) {
             match taken.map_err(Failure::Refused) {
@@ -175,10 +213,28 @@ impl<'a> SendBatches<'a> {
                 },
             }
         }
-        if !shed.is_empty() {
-            let seen = api.sender().screen(shed.iter().map(|it| (it.asked.home, it.asked.hash)).collect());
-            self.screens.push(unconstrained(seen.map(|seen| (shed, seen))).boxed());
-        }
+    }
+
+    /// The refusal of each that needs only a screen, and no decoding.
+    fn excess(
+        &self,
+        sends: &[Gathered],
+        hashes: &[TxHash],
+        read_at: Instant,
+    ) -> Vec<Option<(send::Shed, Refusal)>> {
+        let Client { api, chain, .. } = self.client;
+        let is_served = |it: &Target| api.has_chain(it.home) && chain.is_none_or(|url| url == it.home);
+        let targets = sends.iter().zip(hashes).map(|((_, raw, _), hash)| {
+            Some((*hash, Target::peek(raw, api.chain_ids()).filter(is_served)?, raw.len()))
+        });
+        let settle = |(sent, reason)| {
+            let refusal = Refusal::Overloaded { retry_after_ms: limits::RETRY_AFTER_MS, reason };
+            Failure::Refused(refusal.clone().into())
+                .needs_only_screen(Known::Nothing)
+                .then_some((sent, refusal))
+        };
+        let excess = api.sender().turn_away(&Vec::from_iter(targets), read_at.into_std());
+        excess.into_iter().map(|it| it.and_then(settle)).collect()
     }
 
     /// A receipt is made only when it is asked for, so none is while the client does not read.
@@ -226,7 +282,7 @@ impl<'a> SendBatches<'a> {
             && api.mirror.fence.has_lease()
             && let Some(pass) = api.mirror.fence.pass(entry.block(), asked.fence)
         {
-            let (weight, text) = (request.weight, receipt_reply(&request.id, entry));
+            let (weight, text) = (request.weight, receipt_reply(request.id.json(), entry));
             return self.answered.push_back(Answered {
                 weight,
                 text,
@@ -266,7 +322,7 @@ impl<'a> SendBatches<'a> {
             let error = error.into_json();
             self.answered.extend(alike.iter().map(|Shed { request, .. }| Answered {
                 weight: request.weight,
-                text: error_reply(&request.id, &error),
+                text: error_reply(request.id.json(), &error),
                 pass: None,
                 is_overloaded: true,
             }));

@@ -37,7 +37,7 @@ struct SendOptions {
 }
 
 /// The arguments of a sync send, apart from its bytes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Wishes {
     pub method: Method,
     pub timeout: Option<Duration>,
@@ -69,15 +69,8 @@ impl Wishes {
         Ok((raw, Self { method, timeout, expires_at_ms: expires_at_ms.map(|ms| ms.to()) }))
     }
 
-    pub fn asked(self, transaction: &Transaction, at: Instant, fence: Branch) -> Asked {
-        Asked {
-            method: self.method,
-            timeout: self.timeout,
-            home: transaction.home,
-            hash: transaction.hash,
-            at,
-            fence,
-        }
+    pub fn asked(self, (home, hash): Shed, at: Instant, fence: Branch) -> Asked {
+        Asked { method: self.method, timeout: self.timeout, home, hash, at, fence }
     }
 }
 
@@ -109,7 +102,8 @@ impl Api {
     ) -> Result<impl Future<Output = Result<(Json, Pass), RpcError>> + use<'a>, RpcError> {
         let (raw, wishes) = Wishes::parse(params)?;
         let transaction = self.decode(url, keccak256(&raw), raw)?;
-        let asked = wishes.asked(&transaction, Instant::now(), self.mirror.fence.level());
+        let asked =
+            wishes.asked((transaction.home, transaction.hash), Instant::now(), self.mirror.fence.level());
         let terms = Terms { refusal, expires_at_ms: wishes.expires_at_ms };
         let entry = match self.sender().has_likely_executed(&asked.hash) {
             true => Box::pin(self.find_or_send(connection, transaction, terms)).left_future(),

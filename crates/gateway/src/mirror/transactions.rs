@@ -55,8 +55,11 @@ impl Mirror {
     /// Whether a held slot executed the transaction, or this gateway lately showed it as final. This alone is cheap
     /// enough to ask of every send.
     pub fn is_known_executed(&self, hash: &TxHash) -> bool {
-        self.ledger().is_ok_and(|ledger| ledger.executed(hash).is_some())
-            || self.shown_final.contains_key(hash)
+        self.ledger().is_ok_and(|ledger| ledger.executed(hash).is_some()) || self.was_shown_final(hash)
+    }
+
+    pub fn was_shown_final(&self, hash: &TxHash) -> bool {
+        self.shown_final.contains_key(hash)
     }
 
     /// Whether a held slot executed it, or a redo may.

@@ -194,7 +194,8 @@ async fn converse(
         refused_at =
             if has_refused { Some(read_at) } else { refused_at.filter(|at| read_at < *at + IN_CROWD) };
         is_refused.store(refused_at.is_some(), Relaxed);
-        let may_rest = has_refused && !is_cut_short && read < allowance && finished < 2 * BURST;
+        let is_surging = has_refused || (read > 0 && sends.is_refused);
+        let may_rest = is_surging && !is_cut_short && read < allowance && finished < 2 * BURST;
         if read + finished + written > 0 { Poll::Ready(Ok(may_rest)) } else { Poll::Pending }
     };
     // A turn ends whenever the task waits.

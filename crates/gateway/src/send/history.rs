@@ -32,7 +32,13 @@ impl Sender {
     }
 
     pub(super) fn has_passed(&self, hash: &TxHash) -> bool {
-        hash.first_chunk().is_some_and(|start| self.passed.lock().get(start).is_some())
+        self.passed()(hash)
+    }
+
+    /// The same for many. It holds a lock.
+    pub(super) fn passed(&self) -> impl Fn(&TxHash) -> bool {
+        let passed = self.passed.lock();
+        move |hash| hash.first_chunk().is_some_and(|start| passed.get(start).is_some())
     }
 
     /// Whether a send is worth looking up first. It is cheap enough to ask of every one.

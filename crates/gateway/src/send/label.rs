@@ -5,11 +5,11 @@
 //! and an order book's cancels keep their place among its orders. A `run` is labelled as its longest leg would be.
 //! Long calls have lanes apart, so that setting them aside holds up nobody else.
 
-use alloy_consensus::Transaction as _;
+use super::Target;
 use alloy_primitives::Address;
 use flotilla_lanes::LONG_GAS;
 use flotilla_machine::abi::Function;
-use flotilla_protocol::{Rules, SYSTEM_ADDRESS, Transaction, rpc::builder::Lane};
+use flotilla_protocol::{PriorityCall, Rules, SYSTEM_ADDRESS, Transaction, rpc::builder::Lane};
 use foldhash::quality::FixedState;
 use std::hash::{BuildHasher, Hash};
 
@@ -30,11 +30,15 @@ pub struct Marks {
     function: u64,
     /// Each is hashed with the contract. Zero where there is none.
     addresses: [u64; MAX_ADDRESSES],
+    pub call: Option<PriorityCall>,
 }
 
 impl Marks {
     pub fn of(transaction: &Transaction) -> Self {
-        let (to, input) = (transaction.envelope.to(), transaction.envelope.input());
+        Self::of_target(Target::of(transaction))
+    }
+
+    pub fn of_target(Target { home, chain_id, to, input, gas_limit }: Target) -> Self {
         // Alloy's decoder would copy every leg's data, and the legs may all name the same bytes.
         let is_run = to == Some(SYSTEM_ADDRESS) && Function::is_run(input);
         let legs = match is_run.then(|| Function::decode(Rules::V1, input)) {
@@ -43,10 +47,11 @@ impl Marks {
         };
         let marks = match legs.into_iter().map(|(leg, _)| leg).max_by_key(|leg| leg.data.len()) {
             Some(leg) => Self::of_call(leg.chain_id.saturating_to(), Some(leg.to), &input[leg.data]),
-            None => Self::of_call(transaction.chain_id(), to, input),
+            None => Self::of_call(chain_id, to, input),
         };
-        let is_long = u64::from(transaction.envelope.gas_limit() > LONG_GAS);
-        Self { family: marks.family ^ is_long, contract: marks.contract ^ is_long, ..marks }
+        let is_long = u64::from(gas_limit > LONG_GAS);
+        let call = PriorityCall::of(home, to, input, gas_limit);
+        Self { family: marks.family ^ is_long, contract: marks.contract ^ is_long, call, ..marks }
     }
 
     fn of_call(chain_id: u64, to: Option<Address>, input: &[u8]) -> Self {
@@ -63,7 +68,7 @@ impl Marks {
                 addresses[place] = address;
             }
         }
-        Self { family: hash(to), contract, function, addresses }
+        Self { family: hash(to), contract, function, addresses, call: None }
     }
 }
 

@@ -23,12 +23,15 @@ mod pending;
 mod recover;
 mod screen;
 mod steady;
+mod surge;
+mod target;
 
 pub use fence::{Fence, Pass, fence_gateways};
 pub use inbox::Inbox;
 pub use outcome::{Origin, Outcome, Waiter};
 pub use pending::Nonce;
 pub use screen::Shed;
+pub use target::Target;
 
 use crate::{
     block::PlacedPart, error::RpcError, limits, mirror::Mirror, receipt::HomeReceipt, upstream::Upstream,

@@ -16,7 +16,7 @@ use tokio::{
 };
 
 /// A lone hash goes at once. Those that follow within this time go together.
-const GATHER: Duration = Duration::from_millis(2);
+const GATHER: Duration = Duration::from_millis(6);
 const BATCH: usize = 1_024;
 
 /// A transaction and its home.
@@ -103,7 +103,7 @@ impl Sender {
         };
         // One that is known to be further behind would only make its refusals late.
         let caught_up = self.lag.is_under(limits::SCREEN_LAG).then(|| self.mirror.catch_up());
-        with_newest(&batch, stored, OptionFuture::from(caught_up), |hash| self.has_passed(hash)).await
+        with_newest(&batch, stored, OptionFuture::from(caught_up), || self.passed()).await
     }
 
     /// Load can put the ledger behind the final slot, and the chain nodes then answer for it. `None` if the log is silent.
@@ -119,13 +119,14 @@ impl Sender {
 }
 
 /// Adds what has come through the log by the time that the gateway has `caught_up`, or has waited long enough for that.
-async fn with_newest(
+async fn with_newest<HasPassed: Fn(&TxHash) -> bool>(
     batch: &[Shed],
     stored: impl Future<Output = Vec<Seen>>,
     caught_up: impl Future,
-    has_passed: impl Fn(&TxHash) -> bool,
+    passed: impl FnOnce() -> HasPassed,
 ) -> Vec<Seen> {
     let (stored, _) = join(stored, timeout(limits::SCREEN_LAG, caught_up)).await;
+    let has_passed = passed();
     let newest = |((_, hash), seen)| if has_passed(&hash) { Seen::Perhaps } else { seen };
     batch.iter().copied().zip(stored).map(newest).collect()
 }
@@ -141,7 +142,7 @@ mod tests {
         for (lag, seen) in [(limits::SCREEN_LAG / 2, Seen::Perhaps), (limits::FOLLOWER_LAG, Seen::No)] {
             let asked = Instant::now();
             let has_passed = |_: &TxHash| asked.elapsed() >= lag;
-            assert_eq!(with_newest(&batch, ready(vec![Seen::No]), sleep(lag), has_passed).await, [seen]);
+            assert_eq!(with_newest(&batch, ready(vec![Seen::No]), sleep(lag), || has_passed).await, [seen]);
             assert_eq!(asked.elapsed(), lag.min(limits::SCREEN_LAG));
         }
     }

@@ -51,6 +51,17 @@ impl Pending {
 
     /// Takes a place in the lane's window.
     pub(super) fn take_room(&mut self, lane: Lane, bytes: usize, now: Instant) -> Result<Place, Overload> {
+        self.check_gateway(lane, bytes, now)?;
+        self.flow.windows.admit(lane, now)
+    }
+
+    /// Refuses as that would, and takes nothing.
+    pub(super) fn check_room(&mut self, lane: Lane, bytes: usize, now: Instant) -> Result<(), Overload> {
+        self.check_gateway(lane, bytes, now)?;
+        self.flow.windows.line_with_room(lane, now).map(drop)
+    }
+
+    fn check_gateway(&mut self, lane: Lane, bytes: usize, now: Instant) -> Result<(), Overload> {
         self.follow_stages(now);
         let most = |limit: usize| if lane == Lane::PRIORITY { limit + limit / PRIORITY_ROOM } else { limit };
         if self.waiting.len() >= most(limits::PENDING_TRANSACTIONS)
@@ -62,7 +73,7 @@ impl Pending {
         } else if self.flow.pressure.is_halted && !self.flow.is_silent(now) {
             Err(Overload::Halted)
         } else {
-            self.flow.windows.admit(lane, now)
+            Ok(())
         }
     }
 

@@ -162,9 +162,7 @@ impl Pending {
         waiter: Waiter,
         now: Instant,
     ) -> Result<(), Overload> {
-        let lane =
-            if self.priorities.cover(&transaction) { Lane::PRIORITY } else { self.labeller.label(marks) };
-        let gas_limit = transaction.envelope.gas_limit();
+        let (lane, gas_limit) = (self.lane(marks), transaction.envelope.gas_limit());
         let place = self.take_room(lane, transaction.raw.len(), now)?;
         let (mut waiters, deadline) = (Waiters::default(), now + self.flow.tuning.recovering.deadline);
         waiters.push(waiter);
@@ -192,6 +190,25 @@ impl Pending {
         self.admitted.push_back(transaction.hash);
         self.intake.push(lane, gas_limit, transaction);
         Ok(())
+    }
+
+    /// Why [`Self::take_in`] would refuse it. A pending transaction is never turned away.
+    pub fn turn_away(
+        &mut self,
+        hash: &TxHash,
+        marks: &Marks,
+        bytes: usize,
+        now: Instant,
+    ) -> Option<Overload> {
+        let lane = self.lane(marks);
+        (!self.waiting.contains_key(hash)).then(|| self.check_room(lane, bytes, now))?.err()
+    }
+
+    fn lane(&mut self, marks: &Marks) -> Lane {
+        match marks.call {
+            Some(call) if self.priorities.cover(&call) => Lane::PRIORITY,
+            _ => self.labeller.label(marks),
+        }
     }
 
     pub fn unrecovered(&self) -> usize {

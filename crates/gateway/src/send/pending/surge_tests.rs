@@ -92,6 +92,25 @@ fn any_number_may_wait_for_an_earlier_nonce() {
 }
 
 #[test]
+fn and_are_no_backlog_between_their_leaving_the_builder_and_their_answers() {
+    let mut gateway = Gateway::new();
+    gateway.offer(4_000, 5, Some(Pressure { parked: 2_000, ..Pressure::default() }));
+    assert_eq!(gateway.offer(100, 1, Some(Pressure::default())), 10);
+}
+
+#[test]
+fn a_send_is_turned_away_early_only_if_it_is_new_and_would_be_refused() {
+    let mut gateway = Gateway::new();
+    let mut is_turned_away = |nonce, surge_ms| {
+        gateway.offer(surge_ms, 20, Some(Pressure::default()));
+        let (sent, Gateway { pending, now, .. }) = (transaction(nonce), &mut gateway);
+        pending.turn_away(&sent.hash, &Marks::of(&sent), sent.raw.len(), *now).is_some()
+    };
+    let sends = [(9_999, 0), (9_999, 1_000), (200, 0)];
+    assert_eq!(sends.map(|(nonce, surge_ms)| is_turned_away(nonce, surge_ms)), [false, true, false]);
+}
+
+#[test]
 fn what_swamped_one_builder_is_not_passed_to_the_next_after_its_deadline() {
     let mut gateway = Gateway::new();
     let taken = gateway.offer(900, 20, None);
