@@ -46,6 +46,8 @@ pub struct Pending {
     pub expires_at_ms: u64,
     /// The engine has run it off to the side.
     pub is_long: bool,
+    /// It has waited for an earlier nonce, so its age is no sign of load.
+    pub came_early: bool,
     /// Its number in the pool's order of arrival, or zero until it has one.
     pub place: u64,
     /// The rounds of fetching that it has waited for after a turn, and [without one](crate::chase).
@@ -72,6 +74,7 @@ impl Pending {
             claim: None,
             expires_at_ms: NO_EXPIRY,
             is_long: false,
+            came_early: false,
             place: 0,
             fetch_rounds: 0,
             skipped_turns: 0,

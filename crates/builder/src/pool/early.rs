@@ -1,7 +1,7 @@
 //! The room for nonces that came early. Sending them costs nothing, so they get only a part of the pool.
 
 use super::{Account, Pool, Ticket, Wait};
-use crate::pending::{OVERHEAD_BYTES, Pending, Sender};
+use crate::pending::{Pending, Sender};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Instant,
@@ -19,9 +19,15 @@ pub(super) struct Early {
     /// Those whose balance has not been looked at.
     unchecked: BTreeSet<Sender>,
     bytes: usize,
+    /// The transactions that [came early](Pending::came_early), whatever their senders wait for now.
+    pub transactions: usize,
 }
 
 impl Early {
+    pub fn count(&mut self, pending: &mut Pending) {
+        self.transactions += usize::from(!std::mem::replace(&mut pending.came_early, true));
+    }
+
     pub fn add(&mut self, sender: Sender, bytes: usize) {
         let (total, senders) = self.accounts.entry(sender.account()).or_default();
         self.by_bytes.remove(&(*total, sender.account()));
@@ -59,9 +65,9 @@ impl Early {
 }
 
 impl Pool {
-    /// No more transactions than this wait for an earlier nonce.
-    pub fn most_early(&self) -> usize {
-        (self.early.bytes / OVERHEAD_BYTES).min(self.len())
+    /// How many of its transactions have waited for an earlier nonce. They count during their senders' turns too.
+    pub fn came_early(&self) -> usize {
+        self.early.transactions
     }
 
     /// Ends the waits for nonces that a frame has used. See [`Summary::nonces`](crate::turns::Summary::nonces).

@@ -194,6 +194,7 @@ impl Pool {
     #[allow(clippy::result_large_err, reason = "it is the argument")]
     pub fn insert(&mut self, mut pending: Pending) -> Result<(), Pending> {
         self.number(&mut pending);
+        pending.came_early = false;
         self.deadline.note(&pending);
         let (sender, bytes) = (pending.sender(), pending.bytes());
         self.lines.arrive(pending.lane, pending.gas_limit.into());
@@ -218,6 +219,9 @@ impl Pool {
                     queue.transactions.insert(place, pending);
                     if let Wait::Nonce(held) = &mut queue.wait {
                         self.early.resize(sender, held, *held + bytes);
+                        if place > 0 {
+                            self.early.count(&mut queue.transactions[place]);
+                        }
                     }
                     if let Wait::Turn(line) = queue.wait {
                         self.lines.join(line, 1);
@@ -354,6 +358,7 @@ impl Pool {
                 count.remove();
             }
         }
+        self.early.transactions -= usize::from(pending.came_early);
         self.len -= 1;
         self.bytes -= pending.bytes();
     }

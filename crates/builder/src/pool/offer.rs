@@ -352,7 +352,7 @@ impl Pool {
             let patience = it.arrived + EARLY_NONCE_WAIT;
             it.time_left().map_or(patience, |left| patience.min(now + left.min(EARLY_NONCE_WAIT)))
         };
-        let (expired, waiting): (VecDeque<_>, VecDeque<_>) =
+        let (expired, mut waiting): (VecDeque<_>, VecDeque<_>) =
             queue.into_iter().partition(|pending| deadline(pending) <= now);
         for pending in expired {
             self.forget(&pending);
@@ -361,6 +361,7 @@ impl Pool {
             refused.push((pending, refusal));
         }
         if let Some(first) = waiting.iter().map(deadline).min() {
+            waiting.iter_mut().for_each(|pending| self.early.count(pending));
             let bytes = waiting.iter().map(Pending::bytes).sum();
             let ticket = self.seat(sender, waiting, Wait::Nonce(bytes));
             self.early.add(sender, bytes);

@@ -275,6 +275,25 @@ fn each_early_nonce_waits_its_own_five_seconds() {
 }
 
 #[test]
+fn early_nonces_are_no_backlog_during_their_senders_turn() {
+    let start = Instant::now();
+    let mut pool = fill([(1, 1)], start);
+    turn(&mut pool, start, gap);
+    (2..=100).for_each(|nonce| pool.insert(pending(1, nonce, 0, start + 1000 * MS)).unwrap());
+    pool.insert(pending(2, 0, 0, start + 1000 * MS)).unwrap();
+    let now = start + EARLY_NONCE_WAIT;
+    pool.expire(now);
+    assert_eq!((pool.runnable(), pool.came_early()), (101, 100));
+    turn(&mut pool, now, |it| gap(it).filter(|_| it.nonce() > 0));
+    assert_eq!((pool.len(), pool.came_early()), (99, 99));
+
+    pool.insert(pending(1, 1, 0, now)).unwrap();
+    assert_eq!((pool.runnable(), pool.came_early()), (100, 99));
+    turn(&mut pool, now, |_| None);
+    assert_eq!((pool.len(), pool.came_early()), (0, 0));
+}
+
+#[test]
 fn a_copy_joins_its_original_even_when_nothing_else_is_taken() {
     let now = Instant::now();
     let (mut pool, copy) = (fill([(1, 0)], now), pending(1, 0, 7, now));

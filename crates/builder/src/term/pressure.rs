@@ -115,7 +115,7 @@ impl Gauge {
             return None;
         }
         self.reported = Some((now, is_quiet));
-        let parked = if self.forecast.is_some() { pool.len() } else { pool.most_early() };
+        let parked = if self.forecast.is_some() { pool.len() } else { pool.came_early() };
         Some(Pressure {
             backlog,
             is_recovering: self.is_recovering(now),
