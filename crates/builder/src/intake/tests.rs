@@ -102,29 +102,43 @@ async fn while_the_execution_thread_stands_still_the_gateway_runs_out_of_credit_
     assert!(taken.into_iter().eq(0..sent));
 }
 
+/// Moves the paused clock a millisecond for each round of the runtime. So sockets keep up with it, however busy the machine.
+async fn keep_time() {
+    loop {
+        tokio::time::advance(Duration::from_millis(1)).await;
+        tokio::task::yield_now().await;
+    }
+}
+
 #[tokio::test]
 async fn sends_are_refused_at_their_deadline_while_the_execution_thread_stands_still_and_never_reach_it_later()
  {
-    let deadline = Duration::from_millis(200);
-    let (mut rig, began) = (Rig::with_deadline(deadline), Instant::now());
+    let deadline = flotilla_lanes::Tuning::default().calm.deadline;
+    let mut rig = Rig::with_deadline(deadline);
     let (mut stream, sample) = (rig.open(1), submission(&sign(0, 0, Default::default(), 1)));
+    pulse(&mut stream).await;
+    tokio::time::pause();
+    tokio::spawn(keep_time());
+    let began = rig.intake.desk_of(1).unwrap().opened.at.elapsed();
     let (mut refused, count) = (Vec::new(), 20);
     // Far more than the execution thread's queue holds, and apart, so that they do not go on together.
-    for nth in 0..count {
-        let transactions = vec![Submission { hash: TxHash::repeat_byte(nth), ..sample.clone() }];
-        stream.send(&Up::Batch { counted_at: None, transactions });
-        refused.extend(pulse(&mut stream).await.1);
+    for nth in 0.. {
+        if nth < count {
+            let transactions = vec![Submission { hash: TxHash::repeat_byte(nth), ..sample.clone() }];
+            stream.send(&Up::Batch { counted_at: Some(began), transactions });
+        }
+        let (clock, said) = pulse(&mut stream).await;
+        for message in said {
+            let Down::Refused(Refused { refusals, .. }) = message else { continue };
+            assert!(clock >= began + deadline, "refused after {:?}", clock - began);
+            refused.extend(refusals.iter().map(|(hash, _)| hash[0]));
+        }
+        assert!(clock < began + Duration::from_millis(700), "by then only {refused:?} were refused");
+        if refused.len() >= count.into() {
+            break;
+        }
     }
-    let hashes = |said: &[Down]| {
-        let refusals =
-            said.iter().flat_map(|it| if let Down::Refused(it) = it { &it.refusals[..] } else { &[] });
-        Vec::from_iter(refusals.map(|(hash, _)| hash[0]))
-    };
-    while hashes(&refused).len() < count.into() {
-        assert!(began.elapsed() < LONG, "only {:?} were refused", hashes(&refused));
-        refused.extend(pulse(&mut stream).await.1);
-    }
-    assert!(hashes(&refused).into_iter().eq(0..count) && began.elapsed() >= deadline);
+    assert!(refused.into_iter().eq(0..count));
 
     let drain = async {
         loop {
