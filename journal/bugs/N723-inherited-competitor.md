@@ -8,4 +8,6 @@ A deeper reorg inherited the redo, so the competitor's slot was the branch's sec
 
 **Fix.** A competitor is also excused in a later slot, but only if it was sent before clients knew of a reorg that forked below that slot.
 
+**Later.** That excused any probe with no receipt. A history now marks each competitor, and only those are excused.
+
 **Test.** `only_a_competitor_that_came_before_a_reorg_keeps_an_old_slot_of_its_branch`. It failed without the fix. A later probe and an ordinary send in that slot are still reported.

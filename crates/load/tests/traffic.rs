@@ -72,7 +72,7 @@ fn assert_ends_as_planned(mix: &str, uniswap: Option<&Uniswap>) {
     }
     for (generated, executed, _) in results {
         let expected: &[u8] = match generated.plan {
-            Plan::Succeed | Plan::MayRevert => &[],
+            Plan::Succeed | Plan::MayRevert | Plan::Compete => &[],
             Plan::Fail => &alloy_primitives::keccak256("Rejected()").0[..4],
             Plan::Undeclared => &IChains::UndeclaredChain::SELECTOR,
         };

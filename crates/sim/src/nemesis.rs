@@ -397,7 +397,7 @@ impl<'a> Nemesis<'a> {
         let trade = Trade { pool, buy: turn.is_multiple_of(2), amount_in: RESERVE / 10_000, min_out: 0 };
         let wallet = world.population.rival(turn);
         let signed = swap(trade, wallet.address).sign(wallet, 0, &mut Signer::new(turn), ChainIds::TEST);
-        self.history.lock().push(signed.sent(FIRST_SEND_ID + turn, Class::Probe, Plan::Succeed, now, now));
+        self.history.lock().push(signed.sent(FIRST_SEND_ID + turn, Class::Probe, Plan::Compete, now, now));
         let reorg = timeout(CALL_TIMEOUT, world.log.reorg(self.pick(&[1, 2, 3]), vec![signed.raw])).await;
         if let Ok(Ok(reorg)) = &reorg {
             oracle::note_reorg(reorg);

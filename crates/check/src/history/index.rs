@@ -130,6 +130,7 @@ pub struct History {
     pub faults: Vec<FaultNote>,
     /// By [`GatewayId`]. Empty if the generators differ.
     pub gateways: Vec<String>,
+    has_unmarked_competitors: bool,
     /// Every generator's file is here, to its end.
     pub complete: bool,
     pub origin_unix_us: u64,
@@ -379,6 +380,7 @@ impl History {
         for (number, file) in files.iter().enumerate() {
             let (reader, this) = (Reader::open(file)?.in_slots(first), &mut loader.history);
             let header = &reader.header;
+            this.has_unmarked_competitors |= !reader.marks_competitors;
             generators = header.generators.max(generators);
             if this.gateways != header.gateways {
                 this.gateways = if number == 0 { header.gateways.clone() } else { Vec::new() };
@@ -423,9 +425,11 @@ impl History {
         self.first_changed(send).into_iter().chain(self.sends[send].receipted()).min()
     }
 
-    /// Whether it may have been given to a reorg, to go first. Nobody waits for the receipt of such a transaction.
+    /// Whether it was given to a reorg, to go first. An old history shows only that nobody had its receipt.
     pub fn may_compete(&self, send: usize) -> bool {
-        self.sends[send].class == Class::Probe && self.first_receipt(send).is_none()
+        let Send { class, plan, .. } = self.sends[send];
+        let is_likely = || class == Class::Probe && self.first_receipt(send).is_none();
+        plan == Plan::Compete || (self.has_unmarked_competitors && is_likely())
     }
 
     pub fn setbacks_of(&self, attempt: usize) -> impl Iterator<Item = &Setback> {

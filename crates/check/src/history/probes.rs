@@ -144,7 +144,7 @@ impl<'a> FaultyFrames<'a> {
             self.fork.point <= fate.before && (is_new || ledger.revisions(&send.hash, fate) >= 2)
         });
         was_abandoned
-            && send.plan == Plan::Succeed
+            && matches!(send.plan, Plan::Succeed | Plan::Compete)
             && send.sent <= self.last_seen
             && (self.chains.len() < self.lies.len()
                 || self.chains.iter().any(|chain| *chain != send.home && send.declared.contains(*chain)))

@@ -25,7 +25,7 @@ fn eventful_run() -> Run {
     run.seal(3);
     run.read(Level::Latest, 3);
     run.read(Level::Slot(7), 3);
-    let (_, competing) = run.send(3, Probe);
+    let competing = run.competitor(3);
     run.reorg(fork);
     run.execute(&competing);
     run.network.revisions = 1;

@@ -81,7 +81,7 @@ fn send_late(run: &mut Run, fields: Fields) {
 }
 
 fn compete(run: &mut Run) {
-    let (_, competing) = run.send(4, Probe);
+    let competing = run.competitor(4);
     run.execute(&competing);
 }
 
@@ -167,7 +167,7 @@ fn a_failed_entry_needs_a_cause_and_a_cost_that_can_exceed_its_allowance() {
 fn a_twice_redone_failed_entry_needs_a_cause_too_unless_a_later_competitor_hides_it() {
     let failed = |fields, ran_once: bool, has_later_competitor: bool| {
         judge(Rules::NEWEST, [fields], |run, [revoked]| {
-            let (fork, (_, competing)) = (run.network.clone(), run.send(4, Probe));
+            let (fork, competing) = (run.network.clone(), run.competitor(4));
             run.execute(&competing);
             run.now += 3 * SECOND;
             if ran_once {
@@ -177,7 +177,7 @@ fn a_twice_redone_failed_entry_needs_a_cause_too_unless_a_later_competitor_hides
             }
             run.reorg(fork);
             if has_later_competitor {
-                let (_, later) = run.send(5, Probe);
+                let later = run.competitor(5);
                 run.execute(&later);
             }
             run.network.revisions = 1;
@@ -215,17 +215,20 @@ fn a_new_transaction_shares_an_old_slot_only_to_pass_its_redo_and_without_readin
 /// The second reorg is deeper, so the first one's competitor leads the second slot of its branch.
 #[test]
 fn only_a_competitor_that_came_before_a_reorg_keeps_an_old_slot_of_its_branch() {
-    for (class, came_first, expected) in
-        [(Probe, true, &[][..]), (Probe, false, &[WrongTimestamp]), (Other, true, &[WrongTimestamp])]
-    {
+    for (class, plan, came_first, expected) in [
+        (Probe, Plan::Compete, true, &[][..]),
+        (Probe, Plan::Compete, false, &[WrongTimestamp]),
+        (Probe, Plan::Succeed, true, &[WrongTimestamp]),
+        (Other, Plan::Succeed, true, &[WrongTimestamp]),
+    ] {
         let mut run = Run::new();
         let (deep, new) = (run.network.clone(), Signer(4).sign(run.network.blank(Signer(4), chain(1))));
         run.seal(1);
         let (shallow, id) = (run.network.clone(), run.note_send(&new, class));
         run.now += 20 * SECOND;
         let sent_at = run.now + if came_first { 0 } else { SECOND };
-        let Some(Item::Sent(sent)) = run.items.last_mut() else { unreachable!() };
-        (sent.scheduled, sent.sent) = (sent_at, sent_at);
+        let sent = run.last_sent();
+        (sent.scheduled, sent.sent, sent.plan) = (sent_at, sent_at, plan);
         run.reorg(shallow);
         run.reorg_by(deep, 2, "reorg");
         run.network.seal();

@@ -74,6 +74,18 @@ impl Run {
         (self.note_send(&transaction, class), transaction)
     }
 
+    /// The same, for a reorg to put first.
+    pub fn competitor(&mut self, signer: u8) -> Transaction {
+        let (_, transaction) = self.send(signer, Class::Probe);
+        self.last_sent().plan = Plan::Compete;
+        transaction
+    }
+
+    pub fn last_sent(&mut self) -> &mut Sent {
+        let Some(Item::Sent(sent)) = self.items.last_mut() else { panic!("the last item is no send") };
+        sent
+    }
+
     pub fn note_send(&mut self, transaction: &Transaction, class: Class) -> SendId {
         if self.now / SECOND > self.network.header().env.timestamp.saturating_add(12) {
             self.seal(1);

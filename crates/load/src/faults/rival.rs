@@ -29,7 +29,7 @@ pub async fn competing_swap(shared: &Arc<Shared>, turn: u64) -> Result<Bytes, Fa
             min_out: 0,
         };
         let to = shared.traffic.population.rival(turn).address;
-        Ok(sign(&shared, turn, swap(trade, to))?.2.raw)
+        Ok(sign(&shared, turn, swap(trade, to), Plan::Compete)?.2.raw)
     })
     .await
 }
@@ -40,18 +40,23 @@ pub fn poisoned_address(shared: &Shared, turn: u64) -> Address {
 
 pub async fn competing_poison(shared: &Arc<Shared>, turn: u64, to: Address) -> Result<Bytes, FaultError> {
     let shared = shared.clone();
-    blocking(move || Ok(sign_poison(&shared, turn, to)?.2.raw)).await
+    blocking(move || Ok(sign_poison(&shared, turn, to, Plan::Compete)?.2.raw)).await
 }
 
-fn sign_poison(shared: &Shared, turn: u64, to: Address) -> Result<(Http, SendId, Signed), FaultError> {
-    sign(shared, turn, Unsigned::transfer(busiest_pool(shared).chain, to, 1))
+fn sign_poison(
+    shared: &Shared,
+    turn: u64,
+    to: Address,
+    plan: Plan,
+) -> Result<(Http, SendId, Signed), FaultError> {
+    sign(shared, turn, Unsigned::transfer(busiest_pool(shared).chain, to, 1), plan)
 }
 
 /// Sends it again while its fate is in doubt, as any client should.
 pub async fn send_poison(shared: &Arc<Shared>, turn: u64, to: Address) -> Result<(), FaultError> {
     let shared = shared.clone();
     blocking(move || {
-        let (http, id, signed) = sign_poison(&shared, turn, to)?;
+        let (http, id, signed) = sign_poison(&shared, turn, to, Plan::Succeed)?;
         for attempt in 1..=POISON_ATTEMPTS {
             // Only being set aside rules out that an earlier attempt executes.
             let is_definite = |error: &ReplyError| match attempt {
@@ -90,7 +95,12 @@ fn busiest_pool(shared: &Shared) -> Pool {
     named.unwrap_or_else(|| Pool::ordinary(shared.traffic.users.all[0].home))
 }
 
-fn sign(shared: &Shared, turn: u64, unsigned: Unsigned) -> Result<(Http, SendId, Signed), FaultError> {
+fn sign(
+    shared: &Shared,
+    turn: u64,
+    unsigned: Unsigned,
+    plan: Plan,
+) -> Result<(Http, SendId, Signed), FaultError> {
     let wallet = shared.traffic.population.rival(turn);
     let (http, _) = Http::first_answering(&shared.header.gateways)?;
     let nonce = http.nonces(unsigned.home, &[wallet.address])?[0];
@@ -101,6 +111,6 @@ fn sign(shared: &Shared, turn: u64, unsigned: Unsigned) -> Result<(Http, SendId,
         &mut Signer::new((shared.header.origin_unix_us, id)),
         shared.traffic.population.chain_ids,
     );
-    shared.history.write(&[signed.sent(id, Class::Probe, Plan::Succeed, now, now)])?;
+    shared.history.write(&[signed.sent(id, Class::Probe, plan, now, now)])?;
     Ok((http, id, signed))
 }

@@ -17,9 +17,11 @@ use std::{
 use zstd::bulk::{Compressor, Decompressor};
 
 const MAGIC: &[u8; 8] = b"FLOTHIST";
-const VERSION: u8 = 7;
-/// Later versions only added kinds of item.
+const VERSION: u8 = 8;
+/// Later versions only added kinds of item, and of plan.
 const OLDEST_VERSION: u8 = 3;
+/// The first that has [`Plan::Compete`](super::Plan::Compete).
+const COMPETITORS_VERSION: u8 = 8;
 const EXTENSION: &str = "history";
 const MAX_BLOCK_BYTES: usize = 64 << 20;
 const MAX_BLOCK_ITEMS: usize = 8192;
@@ -115,6 +117,7 @@ pub struct Reader {
     pub header: Header,
     /// Whether its version has [`Item::Heavy`].
     pub marks_heavy_sends: bool,
+    pub marks_competitors: bool,
     path: PathBuf,
     file: BufReader<File>,
     first_block: FirstBlock,
@@ -140,6 +143,7 @@ impl Reader {
         Ok(Self {
             header,
             marks_heavy_sends: version > OLDEST_VERSION,
+            marks_competitors: version >= COMPETITORS_VERSION,
             path: path.to_owned(),
             file,
             first_block: FirstBlock(0),

@@ -180,6 +180,8 @@ pub enum Plan {
     Undeclared,
     /// The workload expects that it sometimes reverts.
     MayRevert,
+    /// It is given to a reorg, to go first, and to no gateway.
+    Compete,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -258,7 +258,7 @@ impl<'a> Composer<'a> {
     fn spoil(&mut self, unsigned: &mut Unsigned, plan: Plan) {
         let home = self.turn.home;
         match (plan, unsigned.listed.iter().last().filter(|_| self.mix.kind.is_cross())) {
-            (Plan::Succeed | Plan::MayRevert, _) | (Plan::Fail, Some(_)) => {}
+            (Plan::Succeed | Plan::MayRevert | Plan::Compete, _) | (Plan::Fail, Some(_)) => {}
             (Plan::Fail, None) => {
                 unsigned.then(home, Contract::Fees.address(), 0, IFees::payCall { reject: true })
             }
