@@ -13,9 +13,6 @@ const TAKEOVER: Micros = 2 * SECOND;
 /// A node whose fault is undone may take this long to be of use again.
 const REJOINING: Micros = 3 * SECOND;
 
-/// Small slots take this long over the 4,000 sends of a surge.
-const BACKLOG: Micros = 17 * SECOND;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 #[value(rename_all = "verbatim")]
 pub enum Bug {
@@ -23,7 +20,8 @@ pub enum Bug {
     K44,
     /// A takeover that meets another fault, or slowed machines, takes over 2 s.
     N275,
-    /// Sends that a blackout left in doubt in a surge fill small slots, so outcomes and a takeover's receipts come late.
+    /// Sends that a blackout left in doubt in a surge fill small slots, so new ones are refused for long.
+    /// It excuses nothing.
     N436,
 }
 
@@ -37,8 +35,6 @@ impl fmt::Display for Bug {
 pub struct Circumstances<'a> {
     /// When one role's machines were slowed.
     pub slowed: Option<Range<Micros>>,
-    /// Whether a slot holds less than the surge offers.
-    pub has_small_slots: bool,
     pub faults: &'a [FaultNote],
     pub nodes: &'a [NodeSpec],
 }
@@ -63,8 +59,7 @@ impl Circumstances<'_> {
             Violation::SlowOutcome => {
                 let sent = ms("sent at ")?;
                 let (ended, limit) = (sent + ms("waited ")?, ms(" of ")?);
-                let is_slowed = slowed_until(sent).is_some_and(|until| ended <= until + limit);
-                is_slowed.then_some(Bug::K44).or(self.is_in_backlog(sent..ended).then_some(Bug::N436))
+                (ended <= slowed_until(sent)? + limit).then_some(Bug::K44)
             }
             Violation::SlowTakeover => {
                 let (failed, took) = (ms(" at ")?, example.split(' ').next()?.parse::<Micros>().ok()? * 1000);
@@ -72,21 +67,10 @@ impl Circumstances<'_> {
                     |fault: &FaultNote| fault.target == "builder" && fault.start / 1000 == failed / 1000;
                 let from =
                     self.unhindered_from(failed, |fault| !is_own(fault) && self.hinders_takeover(fault));
-                let is_hindered = failed + took <= from + TAKEOVER;
-                is_hindered
-                    .then_some(Bug::N275)
-                    .or(self.is_in_backlog(failed..failed + took).then_some(Bug::N436))
+                (failed + took <= from + TAKEOVER).then_some(Bug::N275)
             }
             _ => None,
         }
-    }
-
-    /// Whether a wait lies between the start of a surge that a blackout cut into and the end of what that left to resend.
-    fn is_in_backlog(&self, wait: Range<Micros>) -> bool {
-        let Some(surge) = self.slowed.as_ref().filter(|_| self.has_small_slots) else { return false };
-        let blackouts = self.faults.iter().filter(|it| it.target == "all" && surge.contains(&it.start));
-        wait.start >= surge.start
-            && blackouts.filter_map(|it| it.undone).any(|back| wait.end <= back + BACKLOG)
     }
 
     /// The first moment from `start` on that begins 2 s with no slowed machines and none of these faults.

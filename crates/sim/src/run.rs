@@ -34,8 +34,6 @@ use tokio::time::{Instant, timeout};
 const HISTORY: &str = "history";
 /// For the load generator to read its users' nonces and to connect.
 const LEAD_TIME: Duration = Duration::from_secs(1);
-/// About what 800 transactions a second use.
-const SURGE_GAS_PER_MS: u64 = 64_000;
 const TIME_LIMIT: Duration = Duration::from_secs(300);
 
 /// The clients, the operator and the judge are never the bottleneck, and their clock is right.
@@ -205,9 +203,7 @@ async fn run(scenario: Scenario) -> Result<Summary> {
         summary.failures.insert("unjudged".into(), failure.to_string());
     }
     let slowed = scenario.bottleneck.map(|_| SURGE.start * 1_000_000..SURGE.end * 1_000_000);
-    let has_small_slots = scenario.params.slot_gas_limit / scenario.params.slot_ms < SURGE_GAS_PER_MS;
-    let circumstances =
-        Circumstances { slowed, has_small_slots, faults: &notes, nodes: &world.cluster.nodes };
+    let circumstances = Circumstances { slowed, faults: &notes, nodes: &world.cluster.nodes };
     for (violation, Occurrences { count, examples }) in findings.found {
         let bugs: Vec<_> = examples.iter().map(|example| circumstances.explain(violation, example)).collect();
         let unexplained = bugs.iter().position(Option::is_none);

@@ -22,6 +22,7 @@ pub type Random = Xoshiro256PlusPlus;
 pub const FAULTS: Range<f64> = 2.0..12.0;
 /// In seconds of load.
 pub const SURGE: Range<u64> = 5..10;
+const SMALL_SLOT_GAS: u64 = 50_000_000;
 const LOAD_SECONDS: u64 = 30;
 /// A finale adds this much load.
 const FINALE_SECONDS: u64 = 12;
@@ -60,13 +61,17 @@ impl Scenario {
 
     /// The same, changed so that it meets this bug's condition.
     pub fn provoking(bug: Bug, seed: u64) -> Self {
-        let script: Script = match bug {
-            // The seed still decides the schedule.
-            Bug::N436 => return Self::draw(68),
-            Bug::K44 => &[],
-            Bug::N275 => &[(Kind::Pause, Target::LogLeader), (Kind::Pause, Target::Builder)],
+        let (slowed, script): (_, Script) = match bug {
+            Bug::K44 => (Role::Builder, &[]),
+            Bug::N275 => (Role::Builder, &[(Kind::Pause, Target::LogLeader), (Kind::Pause, Target::Builder)]),
+            // A blackout has no target.
+            Bug::N436 => (Role::Verifier, &[(Kind::Blackout, Target::Builder)]),
         };
-        Self::draw_with(seed, |_| Some(Role::Builder), |_| None).scripted(script)
+        let mut drawn = Self::draw_with(seed, |_| Some(slowed), |_| None).scripted(script);
+        if bug == Bug::N436 {
+            (drawn.params.slot_ms, drawn.params.slot_gas_limit) = (2_500, SMALL_SLOT_GAS);
+        }
+        drawn
     }
 
     /// The same, with a surge that overloads this role.
@@ -157,7 +162,7 @@ impl Scenario {
             chains: random.random_range(2..=4),
             slot_ms: pick(random, &[300, 600, 1_000, 2_500]),
             max_unfinal_slots: pick(random, &[12, 32, 32]),
-            slot_gas_limit: pick(random, &[50_000_000, 100_000_000_000, 100_000_000_000]),
+            slot_gas_limit: pick(random, &[SMALL_SLOT_GAS, 100_000_000_000, 100_000_000_000]),
             rules: pick(random, &[Rules::V1, Rules::NEWEST, Rules::NEWEST, Rules::NEWEST]),
             ..Params::default()
         };

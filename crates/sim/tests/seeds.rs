@@ -35,12 +35,16 @@ fn a_seed_repeats_its_run_exactly() {
     assert_ne!(runs[0][0], runs[1][0]);
 }
 
+/// Whether the seeds passed, and their summary.
+fn simulate(arguments: &[&str]) -> (bool, String) {
+    let output = Command::new(env!("CARGO_BIN_EXE_flotilla-sim")).args(arguments).output().unwrap();
+    (output.status.success(), String::from_utf8(output.stdout).unwrap())
+}
+
 /// Fails with the bug's id if any of a few seeds that provoke it shows this violation.
 fn assert_not_shown(bug: &str, violation: &str) {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_flotilla-sim"));
-    let output = command.args(["0..4", "--provoke", bug]).output().unwrap();
-    let summary = String::from_utf8(output.stdout).unwrap();
-    assert!(output.status.success(), "{summary}");
+    let (has_passed, summary) = simulate(&["0..4", "--provoke", bug]);
+    assert!(has_passed, "{summary}");
     assert!(!summary.contains(&format!("known {bug} {violation}")), "{bug}: {summary}");
 }
 
@@ -56,6 +60,17 @@ fn known_n275_a_slowed_standby_takes_over_in_time() {
     assert_not_shown("N275", "slow-takeover");
 }
 
+#[test]
+#[should_panic(expected = "N436:")]
+fn known_n436_small_slots_take_new_sends_ten_seconds_after_a_blackout_in_a_surge() {
+    let (has_passed, summary) = simulate(&["0..3", "--provoke", "N436"]);
+    let failures = summary.lines().filter_map(|line| line.trim().strip_prefix("FAILED ")?.split(':').next());
+    // Those that were in doubt may be late too.
+    assert!(failures.clone().all(|it| ["needless-refusal", "slow-outcome"].contains(&it)), "{summary}");
+    assert!(failures.clone().all(|it| it != "needless-refusal"), "N436: {summary}");
+    assert!(has_passed, "{summary}");
+}
+
 /// One that lasts a second.
 fn fault(kind: &str, target: &str, node: &str, start: u64) -> FaultNote {
     let (kind, target, node, start) = (kind.into(), target.into(), node.into(), start * SECOND);
@@ -64,12 +79,7 @@ fn fault(kind: &str, target: &str, node: &str, start: u64) -> FaultNote {
 
 #[test]
 fn k44_excuses_only_an_answer_that_comes_in_time_once_the_machines_are_fast_again() {
-    let slowed = Circumstances {
-        has_small_slots: false,
-        slowed: Some(5 * SECOND..10 * SECOND),
-        faults: &[],
-        nodes: &[],
-    };
+    let slowed = Circumstances { slowed: Some(5 * SECOND..10 * SECOND), faults: &[], nodes: &[] };
     for (violation, example, expected) in [
         (SlowOutcome, "0x01, sent at 6000 ms, waited 4900 ms of 1000 allowed", Some(Bug::K44)),
         (SlowOutcome, "0x01, sent at 6000 ms, waited 9000 ms of 1000 allowed", None),
@@ -83,7 +93,6 @@ fn k44_excuses_only_an_answer_that_comes_in_time_once_the_machines_are_fast_agai
     }
     for (start, expected) in [(11, Some(Bug::K44)), (12, None)] {
         let circumstances = Circumstances {
-            has_small_slots: false,
             slowed: slowed.slowed.clone(),
             faults: &[fault("kill", "", "log-0", start)],
             nodes: &[],
@@ -104,25 +113,8 @@ fn n275_excuses_a_takeover_only_for_as_long_as_a_node_that_it_needs_was_away() {
         ("reorg", "", 7, 2_100, None),
     ] {
         let faults = [fault("kill", "builder", "builder-0", 6), fault(kind, "", node, start)];
-        let circumstances =
-            Circumstances { has_small_slots: false, slowed: None, faults: &faults, nodes: &nodes };
+        let circumstances = Circumstances { slowed: None, faults: &faults, nodes: &nodes };
         let example = format!("{took_ms} ms after the builder's kill at 6000 ms");
         assert_eq!(circumstances.explain(SlowTakeover, &example), expected, "{faults:?}: {example}");
-    }
-}
-
-#[test]
-fn n436_excuses_only_the_backlog_of_a_blackout_in_a_surge_that_overfills_its_slots() {
-    let (late, later) =
-        ["5300", "14000"].map(|ms| format!("{ms} ms after the builder's kill at 12000 ms")).into();
-    for (has_small_slots, blackout, example, expected) in [
-        (true, 7, &late, Some(Bug::N436)),
-        (true, 7, &later, None),
-        (false, 7, &late, None),
-        (true, 3, &late, None),
-    ] {
-        let (slowed, faults) = (Some(5 * SECOND..10 * SECOND), [fault("blackout", "all", "", blackout)]);
-        let circumstances = Circumstances { slowed, has_small_slots, faults: &faults, nodes: &[] };
-        assert_eq!(circumstances.explain(SlowTakeover, example), expected, "{blackout}: {example}");
     }
 }
