@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use std::{
     fs,
     process::{Child, Command, Stdio},
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 const YEAR: u64 = 365 * 86_400;
@@ -189,7 +189,7 @@ fn up_that_starts_with_its_clock_far_behind_waits_until_that_is_right() {
 }
 
 #[test]
-fn up_asks_before_a_jump_of_over_a_day_and_makes_a_shorter_one() {
+fn up_asks_before_a_jump_of_over_a_day() {
     let mut cluster = stopped_cluster();
     add_a_year(&cluster, AHEAD);
     start_up(&mut cluster);
@@ -197,11 +197,24 @@ fn up_asks_before_a_jump_of_over_a_day_and_makes_a_shorter_one() {
     std::thread::sleep(Duration::from_secs(3));
     let status = status_once(&cluster, "the time is told", |status| status["time"]["clocks"].is_u64());
     assert!(asks_for_a_vouch(&status), "it vouched for a fast clock: {}", status["time"]);
-    assert!(cluster.stop());
+}
 
+/// No disk or clock tells this from a night's stop, after which `up` resumes.
+#[test]
+#[should_panic(expected = "K12:")]
+fn known_k12_time_does_not_follow_a_clock_that_is_under_a_day_ahead_when_up_starts() {
+    let mut cluster = stopped_cluster();
     set_minutes(&cluster, AHEAD, 23 * 60);
     start_up(&mut cluster);
-    let status = status_once(&cluster, "time runs", |status| status["time"]["network"].is_u64());
-    let ahead = status["time"]["network"].as_u64().unwrap() - UNIX_EPOCH.elapsed().unwrap().as_secs();
-    assert_eq!((ahead + 1_800) / 3_600, 23);
+    status_once(&cluster, "the clocks are read", |status| status["time"]["clocks"].is_u64());
+    // `up` may take a while to vouch, so a fix shows by its asking for 30 s.
+    let began = Instant::now();
+    let status = status_once(&cluster, "time runs, or waits for good", |status| {
+        status["time"]["network"].is_u64() || (asks_for_a_vouch(status) && began.elapsed().as_secs() >= 30)
+    });
+    let ahead = status["time"]["network"]
+        .as_u64()
+        .unwrap_or(0)
+        .saturating_sub(UNIX_EPOCH.elapsed().unwrap().as_secs());
+    assert!(ahead < 3_600, "K12: the network is {ahead} s ahead");
 }
