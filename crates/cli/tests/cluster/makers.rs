@@ -6,9 +6,6 @@ use crate::{
 };
 
 const MAKERS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/makers.toml");
-/// What a slow machine can break by itself.
-const TIMED: &str = "slow-outcome slow-refusal slow-takeover priority-shed cross-chain-shed collapsed no-recovery starved \
-                     delayed backlog wrong-timestamp";
 
 #[test]
 fn under_load_a_crash_and_a_reorg_no_send_of_a_maker_fails_because_another_did() {
@@ -35,10 +32,8 @@ fn under_load_a_crash_and_a_reorg_no_send_of_a_maker_fails_because_another_did()
     assert_accounted(&report, 2_600);
     assert!(report["classes"]["maker"]["final_tps"].as_f64() > Some(0.0), "{report}");
 
-    cluster.command(&["check"]).arg("--report").arg(&findings).output().unwrap();
+    exits(0, cluster.command(&["check"]).arg("--report").arg(&findings));
     let findings = read_json(&findings);
-    let mut found = findings["found"].as_object().unwrap().keys();
-    assert!(found.all(|name| TIMED.split(' ').any(|timed| timed == name)), "{findings}");
-    assert!(findings["compared"]["sends alone on a nonce key"].as_u64() > Some(0), "{findings}");
+    assert!(findings["compared"]["sends alone on a nonce key"].as_u64() > Some(100), "{findings}");
     assert!(findings["judged"]["priority calls"].is_object(), "{findings}");
 }
