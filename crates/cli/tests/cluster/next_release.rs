@@ -1,10 +1,10 @@
 //! This build beside another, whose messages, commands and snapshots differ.
 
 use crate::{
-    harness::{Cluster, FLOTILLA, Node, Restarted, exits, until},
+    harness::{Cluster, FLOTILLA, Node, Restarted, exits, read_json, until},
     operations::{
-        EVERY_KIND, NEWEST, await_ready, await_slots, finish_load, listed, scrape, start, start_as,
-        start_load, timed,
+        EVERY_KIND, LOAD_REPORT, NEWEST, await_ready, await_slots, finish_load, listed, scrape, start,
+        start_as, start_load, timed,
     },
 };
 use rustix::process::{Pid, Signal, kill_process};
@@ -64,11 +64,10 @@ impl Fleet {
 fn a_network_rolls_forward_and_back_and_moves_to_new_rules_only_once_its_last_node_is_upgraded() {
     let next = &*build();
     let mut fleet = Fleet::start(next, WORKLOAD, "500");
-    let mut load = start_load(&fleet.cluster, WORKLOAD, "75");
+    let mut load = start_load(&fleet.cluster, WORKLOAD, "90");
     for (program, rules) in [(next, NEXT), (FLOTILLA, NEWEST), (next, NEXT)] {
         fleet.roll(program, rules);
     }
-    assert_eq!(load.0.try_wait().unwrap(), None, "the load has ended too soon");
     let Fleet { cluster, mut running, mut outages } = fleet;
     // A leader that has had a break takes some seconds to hear from every node again.
     let shows = |line: String| {
@@ -95,7 +94,11 @@ fn a_network_rolls_forward_and_back_and_moves_to_new_rules_only_once_its_last_no
         log.contains("the log took the added command").then_some(())
     });
     assert_eq!(cluster.status()["rules"], NEXT);
+    await_slots(&cluster, 1);
+    assert_eq!(load.0.try_wait().unwrap(), None, "the load has ended too soon");
     finish_load(&cluster, load, &outages);
+    let gap = read_json(&cluster.dir.path().join(LOAD_REPORT))["longest_receipt_gap_ms"].as_u64().unwrap();
+    assert!(gap <= 2_000, "no receipt came for {gap} ms");
     assert!(running.values_mut().all(|node| node.0.try_wait().unwrap().is_none()), "a node has stopped");
 
     running.retain(|name, _| name != LAST && name != "log-0");

@@ -12,6 +12,8 @@ use std::{
 use tokio::runtime::Runtime;
 
 pub const EVERY_KIND: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/every-kind.toml");
+/// Where in the cluster's directory [`start_load`] leaves its report.
+pub const LOAD_REPORT: &str = "load.json";
 const ALERTS: &str = include_str!("../../../../deploy/alerts.yml");
 
 pub const NEWEST: u16 = flotilla_protocol::Rules::NEWEST.number();
@@ -55,6 +57,7 @@ pub fn await_slots(cluster: &Cluster, count: u64) {
 
 pub fn start_load(cluster: &Cluster, workload: &str, seconds: &str) -> Restarted {
     let mut load = cluster.command(&["load", workload, "--no-faults", "--rate", "100", "--seconds", seconds]);
+    load.arg("--report").arg(cluster.dir.path().join(LOAD_REPORT));
     let load = Restarted(load.stdout(Stdio::null()).spawn().unwrap());
     let forwards = |line: &str| line.starts_with("flotilla_gateway_forwarded_total") && !line.ends_with(" 0");
     until("the load has begun", || scrape(cluster, "gateway-0").lines().any(forwards).then_some(()));
