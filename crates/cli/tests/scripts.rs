@@ -53,7 +53,7 @@ fn main() {
     for name in names_in("workloads/real", ".toml") {
         tests.push(Trial::test(format!("timed::real::{name}"), move || serves_everything(&name)));
     }
-    for ids in ["K37", "K38"] {
+    for ids in ["K37", "K38", "pile-up", "million-revoked"] {
         let mut command = script("tests/known-sizes");
         command.arg(ids);
         tests.push(timed(&format!("known-sizes::{ids}"), command));
