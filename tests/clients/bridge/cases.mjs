@@ -13,10 +13,11 @@ import { FAUCET, GATEWAY, ask, chainId, connect, eventually, reached, rpc } from
 import { pidsOf } from "../tools/operator.mjs";
 import { survivesFaults } from "./faults.mjs";
 import { BINARY, COIN, DIR, Refuser, Token, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, messages, mined, newKey, newestFollower, ownerKey, paidOnce, portal, without } from "./network.mjs";
-import { checkpoint, claim, takesPayments, wait } from "./waits.mjs";
+import { checkpoint, claim, pass, takesPayments, wait } from "./waits.mjs";
 
 const ETHER = parseEther("1");
 const first = connect(1, FAUCET);
+const isOld = config.version === 2;
 
 /** @param {string} functionName @param {unknown[]} args */
 const callBridge = (functionName, ...args) => first.writeContractSync({ address: bridge.address, abi: bridge.abi, functionName, args });
@@ -168,13 +169,19 @@ test("no checkpoint serves an exit that is ignored", async () => {
     hashes.push(keccak256(queue[count].data));
     await assert.rejects(flotilla("bridge", "withdraw", "--force", "--chain", 20, "--amount", 7, ...flags), new RegExp(`${hashes[1]} on that chain has yet to run`));
     const { blockNumber } = await callBridge("deliver", queue.slice(-1 - unrunnable.length), (await eventually(() => attested(`queue/${queue.length}`))).signatures);
-    await wait(1);
+    // An old portal takes a checkpoint that owes an exit only on that exit's first day.
+    await (isOld ? pass(10) : wait(1));
     const { statement, signatures } = await eventually(() => attested(`checkpoint/${blockNumber}`));
     const post = portal.abi.find((item) => item.type === "function" && item.name === "post");
-    const [checkpoint] = decodeAbiParameters(post?.type === "function" ? post.inputs.slice(0, 1) : [], statement);
-    await portal.write("post", [checkpoint, signatures]);
+    /** @param {import("viem").Hex} encoded */
+    const decoded = (encoded) => decodeAbiParameters(post?.type === "function" ? post.inputs.slice(0, 1) : [], encoded)[0];
+    await portal.write("post", [decoded(statement), signatures]);
     assert.deepEqual((await portal.read("checkpoints", [await portal.read("lastCheckpoint")])).slice(1, 3), [queue.length, queue.length - 1].map(BigInt));
     assert.equal(await forcing, hashes[1]);
+    if (!isOld) return;
+    await wait(1);
+    const late = await eventually(() => attested(`checkpoint/${blockNumber + 1n}`));
+    await assert.rejects(portal.read("post", [decoded(late.statement), late.signatures]), new RegExp(`Overdue.*\\s+\\(${queue.length - 1}\\)`));
   });
   await eventually(takesPayments);
   for (const hash of hashes) await claim(hash, flags);
@@ -228,7 +235,7 @@ test("outside test networks, a genesis may have only the coin that its portal ba
   await plan(500);
 });
 
-test("a portal outside a local test chain needs a trustee, and time for vetoes", async (t) => {
+test("a portal outside a local test chain needs a trustee, and time for vetoes", { skip: isOld && "an old one has neither" }, async (t) => {
   const [{ file }, dir] = [await newKey(), join(DIR, "../untrusted")];
   const mainnet = await faultyNode(t, (method) => (method === "eth_chainId" ? "0x1" : assert.fail()));
   await assert.rejects(flotilla(...deploying(dir, file, mainnet)), /give --trustee/);
@@ -551,11 +558,12 @@ test("when the network ends", async (t) => {
 
   await t.test("the trustee collects what contracts and unopened proxies hold, and bears its share of a shortfall", async () => {
     const trustee = await ownerKey();
+    for (const number of isOld ? [0, 2, 4] : []) await flotilla("bridge", "nominate", trustee.address, "--dir", DIR, "--key", join(DIR, `bridge/attester-${number}.key`));
     /** @param {import("viem").Hex} asset */
     const recover = (asset, holder = pool, chain = 9) => paidOnce(asset, "recover", holder, "--chain", chain, "--token", asset, ...trustee.flags);
     await assert.rejects(paidOnce(COIN, "recover", pool, "--chain", 9, ...user.flags), /NotAllowed/);
     await assert.rejects(recover(COIN, proxy), /NotAllowed/);
-    assert.equal(await paidOnce(COIN, "recover", pool, "--proxy-from", 4, "--chain", 9, ...trustee.flags), 22n);
+    if (!isOld) assert.equal(await paidOnce(COIN, "recover", pool, "--proxy-from", 4, "--chain", 9, ...trustee.flags), 22n);
     await assert.rejects(recover(COIN, delegated.address), /NotAllowed/);
     await assert.rejects(recover(COIN, bridge.address, 1), /NotAllowed/);
     assert.equal(await recover(COIN), 33n);

@@ -22,7 +22,7 @@ export const COIN = zeroAddress;
 export const ATTESTERS = [0, 1, 2, 3, 4].map((number) => `attester-${number}`);
 /** @param {string[]} path */
 const json = (...path) => JSON.parse(readFileSync(join(...path), "utf8"));
-/** @type {{ portal: Hex, ethereum: string, attesters: string[] }} */
+/** @type {{ version?: number, portal: Hex, ethereum: string, attesters: string[] }} */
 export const config = json(DIR, "bridge.json");
 
 /** As the portal's owner. */

@@ -13,7 +13,7 @@ import { useOwnCluster } from "../tools/cluster.mjs";
 const ETHER = parseEther("1");
 
 /** @param {string} release @param {number} version as in bridge.json */
-function build(release, version) {
+export function build(release, version) {
   const root = mkdtempSync(join(tmpdir(), "flotilla-contracts-"));
   process.on("exit", () => rmSync(root, { recursive: true }));
   const contracts = join(root, "contracts/bridge");

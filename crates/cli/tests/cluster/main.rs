@@ -12,6 +12,7 @@ mod examples;
 mod exports;
 mod extracts;
 mod failed_entries;
+mod failed_exits;
 mod first_block;
 mod gateways;
 mod harness;
