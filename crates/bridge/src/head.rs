@@ -13,8 +13,9 @@ use std::{
     time::{Duration, UNIX_EPOCH},
 };
 
-/// Five of Ethereum's slots.
-const MOST_LAG: Duration = Duration::from_secs(60);
+/// One of Ethereum's slots.
+pub(crate) const BLOCK_S: u64 = 12;
+const MOST_LAG: Duration = Duration::from_secs(5 * BLOCK_S);
 /// For what can be done again. It leaves room for this machine's clock to be wrong.
 const MOST_AGE: Duration = Duration::from_secs(600);
 
@@ -36,18 +37,25 @@ impl Node {
 
     /// The node's newest block, once that has all that this process has sent. A node that is syncing or old gives none.
     pub(crate) fn head(&self) -> Result<Header> {
+        if unix_time().abs_diff(self.synced_at.load(Relaxed)) >= BLOCK_S {
+            self.check_synced()?;
+        }
         self.head_within(MOST_AGE)
     }
 
     /// The same, for what cannot be undone.
     pub(crate) fn present(&self) -> Result<Header> {
+        self.check_synced()?;
         self.head_within(MOST_LAG)
     }
 
+    fn check_synced(&self) -> Result<()> {
+        let is_synced = self.request::<Value>("eth_syncing", json!([]))? == false;
+        self.synced_at.store(if is_synced { unix_time() } else { 0 }, Relaxed);
+        is_synced.then_some(()).ok_or(Error::Syncing)
+    }
+
     fn head_within(&self, most_age: Duration) -> Result<Header> {
-        if self.request::<Value>("eth_syncing", json!([]))? != false {
-            return Err(Error::Syncing);
-        }
         let least = self.newest_receipt.load(Relaxed);
         let look = || match self.header(Latest)? {
             head if head.number < U64::from(least) => Err(Error::LacksBlock(least)),

@@ -3,7 +3,7 @@
 use crate::{
     Deployment, Result,
     abi::Portal,
-    head::{Header, unix_time},
+    head::{BLOCK_S, Header, unix_time},
     queue::DEEP_S,
 };
 use alloy_eips::BlockNumberOrTag::Latest;
@@ -18,8 +18,6 @@ const NEAR_FREEZE_S: u64 = 5 * 86_400;
 const _: () = assert!(DEEP_S < NEAR_FREEZE_S);
 
 const LEAST_PAUSE_S: u64 = 2;
-/// One of Ethereum's slots.
-const BLOCK_S: u64 = 12;
 /// So much of Ethereum's time passes between readings of the portal, which take a dozen requests each.
 const READING_S: u64 = 120;
 

@@ -35,6 +35,8 @@ pub struct Node {
     pub(crate) outbox: Option<Arc<Outbox>>,
     /// The block of the last transaction that this process has sent.
     pub(crate) newest_receipt: AtomicU64,
+    /// When it last said that it was not syncing, in Unix seconds.
+    pub(crate) synced_at: AtomicU64,
 }
 
 enum Failure {
@@ -107,7 +109,14 @@ pub(crate) fn retrying<T, E>(
 
 impl Node {
     pub fn new(network: Network, url: String) -> Self {
-        Self { network, url, agent: agent(), outbox: None, newest_receipt: AtomicU64::new(0) }
+        Self {
+            network,
+            url,
+            agent: agent(),
+            outbox: None,
+            newest_receipt: AtomicU64::new(0),
+            synced_at: AtomicU64::new(0),
+        }
     }
 
     /// Keeps each transaction there from before it leaves until its outcome is told.
