@@ -66,6 +66,8 @@ impl LocalBridge {
             let Config { version, portal, .. } = super::config(dir)?;
             let config = Config { version, ..place(portal) };
             files::write_json(&super::config_file(dir), &config)?;
+            // Its newest block is from its last run, and a node that is old counts as silent.
+            anvil.request::<serde_json::Value>("evm_mine", json!([]))?;
             Deployment::new(config).id().context("the anvil has lost its state; use another directory")?;
         } else {
             let relayer = it.new_key("relayer")?;

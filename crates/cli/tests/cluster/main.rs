@@ -2,6 +2,7 @@
 
 mod archives;
 mod blocks;
+mod bridge;
 mod budgets;
 mod chain_ids;
 mod clocks;
@@ -12,7 +13,6 @@ mod examples;
 mod exports;
 mod extracts;
 mod failed_entries;
-mod failed_exits;
 mod first_block;
 mod gateways;
 mod harness;

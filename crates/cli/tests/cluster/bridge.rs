@@ -1,9 +1,9 @@
-//! Attesters cannot tell an exit that failed in a crash from one that a builder failed on purpose. So it stays owed.
+//! What the bridge's tests in `tests/clients` cannot do: restart `up`, and make builders misbehave.
 
 use crate::harness::{Cluster, Gateway, Restarted, until};
-use alloy_primitives::{B256, Bytes};
+use alloy_primitives::{B256, Bytes, U256};
 use alloy_sol_types::SolValue;
-use flotilla_bridge::{Key, Network, Node};
+use flotilla_bridge::{Key, Network, Node, unix_time};
 use flotilla_load::{dev_accounts, keys::Signer, traffic::Unsigned};
 use flotilla_protocol::{Chain, ChainIds, SYSTEM_ADDRESS, rpc::builder::Misbehave};
 use serde_json::{Value, json};
@@ -13,6 +13,18 @@ use std::fs;
 const CHAIN: Chain = Chain::new(2).unwrap();
 const SECRET: B256 = B256::repeat_byte(7);
 const COIN: u128 = 10u128.pow(18);
+
+#[test]
+#[ignore = "needs the bridge's contracts, which tests/run builds"]
+fn up_resumes_a_bridge_whose_anvil_stopped_an_hour_ago() {
+    let flags = ["--bridge", "--chains=2", "--chain-nodes=2"];
+    let mut cluster = Cluster::up(&flags);
+    let anvil = Node::new(Network::Ethereum, cluster.url(900));
+    anvil.request::<Value>("evm_setTime", json!([unix_time() - 3600])).unwrap();
+    anvil.request::<Value>("evm_mine", json!([])).unwrap();
+    assert!(cluster.stop());
+    cluster.resume(&flags);
+}
 
 /// Forces a withdrawal, and has builders crash on it in a redo. Returns once its failed entry is final.
 fn fail_an_exit(cluster: &Cluster, gateway: &Gateway) {
@@ -27,17 +39,21 @@ fn fail_an_exit(cluster: &Cluster, gateway: &Gateway) {
 
     let mut command = cluster.command(&["bridge", "withdraw", "--force", "--chain=2", "--amount=5"]);
     let _running = Restarted(command.arg("--key").arg(file).spawn().unwrap());
-    let nonce = |at| gateway.call(CHAIN, "eth_getTransactionCount", json!([user, at]));
-    until("the exit has run", || (nonce("latest") == "0x1").then_some(()));
+    // A takeover may fail a read.
+    let chain = Node::new(Network::Flotilla, format!("{}/chain/{CHAIN}", cluster.url(0)));
+    let read = |method, at| chain.request::<U256>(method, json!([user, at])).ok();
+    let has_used_nonce = |at| read("eth_getTransactionCount", at).filter(|nonce| !nonce.is_zero());
+    until("the exit has run", || has_used_nonce("latest"));
     ["builder-0", "builder-1"]
         .into_iter()
         .for_each(|name| cluster.arm(name, Misbehave::CrashOn(SYSTEM_ADDRESS)));
     cluster.command(&["reorg", "--depth=2"]).output().unwrap();
-    until("its nonce is used for good", || (nonce("finalized") == "0x1").then_some(()));
-    let balance = gateway.balance(CHAIN, user, "finalized");
+    until("its nonce is used for good", || has_used_nonce("finalized"));
+    let balance = until("the gateway answers", || read("eth_getBalance", "finalized"));
     assert_eq!(balance.to::<u128>(), COIN, "the exit has no failed entry");
 }
 
+/// Attesters cannot tell such an exit from one that a builder failed on purpose.
 fn is_served(flags: &[&str]) -> bool {
     let size = ["--bridge", "--chains=2", "--chain-nodes=2", "--slot-ms=2000", "--fault-injection"];
     let cluster = Cluster::up(&[&size, flags].concat());
