@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { concat, keccak256, parseEther, toHex } from "viem";
@@ -13,7 +13,7 @@ import { FAUCET, ask, chainId, connect, eventually, rpc } from "../support.mjs";
 import { restart } from "../tools/operator.mjs";
 import { forge } from "./forge.mjs";
 import { ATTESTERS, BINARY, COIN, DIR, accountOf, allDelivered, anvil, attested, bridge, config, deposit, ethereum, faultyNode, flotilla, listToken, newKey, ownerKey, portal, without } from "./network.mjs";
-import { another, answers, get, sparePort } from "./spares.mjs";
+import { another, answers, get } from "./spares.mjs";
 import { checkpoint, pass, refusesPayments, takesPayments, wait } from "./waits.mjs";
 
 const DELAY = 3600;
@@ -44,7 +44,8 @@ test("attesters drop a true checkpoint of an old slot", () =>
   }));
 
 test("an attester that has verified no slot signs no checkpoint", async (t) => {
-  const url = await another(t, "unfed", "--follower-port", `${sparePort()}`, "--gateway", await faultyNode(t, () => assert.fail()));
+  mkdirSync(`${DIR}/no-exports`);
+  const url = await another(t, "unfed", "--exports", `file://${DIR}/no-exports`);
   await answers(`${url}/queue/0`, /signature/);
   assert.match(await get(`${url}/checkpoint/${FIRST_BLOCK}`), /too old/);
 });
