@@ -123,6 +123,19 @@ impl Attester {
         Ok(own.abi_encode() == posted.abi_encode())
     }
 
+    /// Whether its history passes through the checkpoint's record. One that does not would number withdrawals anew, and
+    /// so pay again what the portal has paid.
+    pub(crate) fn descends_from(&self, earlier: &Checkpoint) -> Result<bool> {
+        // The first is the portal's own, and an attester that started from a checkpoint trusts those before it.
+        if earlier.slot == 0 || earlier.slot < self.history.first() {
+            return Ok(true);
+        }
+        if earlier.slot > self.history.newest()?.slot {
+            return Err(Error::Unreached(earlier.slot));
+        }
+        Ok(self.history.slot(earlier.slot)?.hash == earlier.record_hash)
+    }
+
     fn queue(&self, count: u64) -> Result<Attestation> {
         self.backing.check(&self.deployment)?;
         let hash = self.deployment.settled_queue_hash(count)?;
@@ -155,9 +168,12 @@ impl Attester {
         if deployment.portal_at(head, Portal::pausedCall {})? {
             return Err(Error::Paused);
         }
+        let last = deployment.last_checkpoint_at(head)?;
+        if !self.descends_from(&last)? {
+            return Err(Error::Forked(last.slot));
+        }
         let round = deployment.portal_at(head, Portal::roundCall {})?;
-        checkpoint.served =
-            self.served(progress, deployment.last_checkpoint_at(head)?.served..delivered, slot)?;
+        checkpoint.served = self.served(progress, last.served..delivered, slot)?;
         Ok(Attestation::new(
             checkpoint.abi_encode().into(),
             checkpoint.digest(deployment.id()?, round),

@@ -101,6 +101,11 @@ pub enum Error {
     LacksBlock(u64),
     #[error("Ethereum has not finalized {0} messages")]
     NotFinalized(u64),
+    #[error(
+        "the portal's last checkpoint, of slot {0}, is of another history than this attester's. Restore the network \
+         to that history, or let the portal freeze"
+    )]
+    Forked(Slot),
     #[error("the portal is paused")]
     Paused,
     #[error("neither Ethereum's node nor an attester has message {0}. Name a node that keeps old logs")]

@@ -59,7 +59,7 @@ impl Attester {
         let age = head.timestamp.to::<u64>().saturating_sub(deployment.last_posted_at(head)?);
         let delay = deployment.portal_at(head, Portal::delayCall {})?;
         let before = deployment.portal_at(head, Portal::checkpointsCall { number: number - U256::ONE })?;
-        let cause = match self.objection(&checkpoint, before.delivered, delay) {
+        let cause = match self.objection(&checkpoint, &before, delay) {
             Ok(None) => {
                 *verdict.confirmed.lock() = digest;
                 return Ok(());
@@ -95,7 +95,7 @@ impl Attester {
     fn objection(
         &self,
         checkpoint: &Checkpoint,
-        delivered_before: u64,
+        before: &Checkpoint,
         delay: u64,
     ) -> Result<Option<&'static str>> {
         if self.objects {
@@ -104,11 +104,14 @@ impl Attester {
         if !self.has_checkpoint(checkpoint)? {
             return Ok(Some("it differs from this attester's history"));
         }
+        if !self.descends_from(before)? {
+            return Ok(Some("the checkpoint before it is of another history"));
+        }
         if self.age(checkpoint.slot)? > oldest_s(delay) {
             return Ok(Some("its slot is old"));
         }
         self.backing.check(&self.deployment)?;
-        let messages = self.deployment.messages(delivered_before..checkpoint.delivered)?;
+        let messages = self.deployment.messages(before.delivered..checkpoint.delivered)?;
         self.backing.check_tokens(&messages).map(|()| None)
     }
 }

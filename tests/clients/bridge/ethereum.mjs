@@ -10,7 +10,7 @@ import { parseEther, toHex } from "viem";
 import { call } from "../contracts.mjs";
 import { FAUCET, GATEWAY, compile, connect, eventually, rpc } from "../support.mjs";
 import { survivesFaults } from "./faults.mjs";
-import { forge } from "./forge.mjs";
+import { forge, nextRecord } from "./forge.mjs";
 import { ATTESTERS, COIN, DIR, accountOf, allDelivered, anvil, attested, balance, bridge, config, deposit, ethereum, flotilla, messages, mined, newKey, ownerKey, portal, without } from "./network.mjs";
 import { PROVIDER, linkTo, provider } from "./provider.mjs";
 import { answers } from "./spares.mjs";
@@ -219,7 +219,7 @@ test("an attester reports a false checkpoint that passed its delay, even once tr
   let number = 0;
   await without(["relayer"], async () => {
     await pass(10);
-    const post = await forge({ withdrawalRoot: toHex(1, { size: 32 }) });
+    const post = await forge({ ...(await nextRecord()), withdrawalRoot: toHex(1, { size: 32 }) });
     await without(ATTESTERS, () => post().then(() => pass(10)));
     number = Number(await portal.read("lastCheckpoint"));
   });

@@ -1,8 +1,8 @@
 // What a thief does with three attesters' keys.
 // @ts-check
 
-import { encodeAbiParameters, keccak256 } from "viem";
-import { eventually } from "../support.mjs";
+import { concat, encodeAbiParameters, keccak256, toHex } from "viem";
+import { eventually, rpc } from "../support.mjs";
 import { ATTESTERS, accountOf, config, portal } from "./network.mjs";
 import { checkpoint } from "./waits.mjs";
 
@@ -18,4 +18,12 @@ export async function forge(change) {
   const signers = ATTESTERS.slice(0, 3).map(accountOf).sort((a, b) => (BigInt(a.address) < BigInt(b.address) ? -1 : 1));
   const signatures = await Promise.all(signers.map((signer) => signer.sign({ hash })));
   return () => portal.write("post", [forged, signatures]);
+}
+
+/** The true record and roots of the slot that `forge` names. */
+export async function nextRecord() {
+  const slot = (await checkpoint())[0] + 1n;
+  await eventually(async () => BigInt((await rpc(1, "eth_getBlockByNumber", "finalized", false)).number) >= slot);
+  const { hash: recordHash, blocks } = await rpc(1, "flotilla_getSlot", toHex(slot));
+  return { recordHash, stateRoots: keccak256(concat(blocks.map((/** @type {any} */ block) => block.stateRoot))) };
 }
