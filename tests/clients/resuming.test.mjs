@@ -164,6 +164,14 @@ test("polls do not repeat the earlier logs that `eth_getFilterLogs` gave", { ski
   assert.deepEqual((await rpc(1, "eth_getFilterChanges", id)).map(place), later);
 });
 
+test("`eth_getFilterLogs` starts where a filter from `finalized` did, however far that has moved on", { skip }, async () => {
+  const { address, emit } = await newLogger();
+  const [earlier, id] = [await emit(2), await rpc(1, "eth_newFilter", { address, fromBlock: "finalized" })];
+  await reached("finalized", (await head()) + 2);
+  const given = [...(await rpc(1, "eth_getFilterLogs", id)), ...(await rpc(1, "eth_getFilterChanges", id))];
+  assert.deepEqual(given.map(place), earlier);
+});
+
 test("a poll ends between blocks, unless one overfills it", { skip }, async () => {
   const { address, emit } = await newLogger();
   const filter = { address, fromBlock: toHex(await head()) };

@@ -134,3 +134,18 @@ test("a block's calls share its gas limit", async () => {
     }
   }
 });
+
+test("validation and estimates refuse what a send would, for its expiry or its gas", async () => {
+  /** @param {number} at */
+  const expiring = (at) => ({ from, to: from, accessList: [{ address: toHex(0xf109, { size: 20 }), storageKeys: [toHex(at, { size: 32 })] }] });
+  const maxFeePerGas = await rpc(1, "eth_gasPrice");
+  /** @param {object} only */
+  const validated = (only) => ({ validation: true, blockStateCalls: [{ calls: [{ ...only, maxFeePerGas }] }] });
+  const live = expiring(Date.now() + 3_600_000);
+  assert.equal((await rpc(1, "eth_simulateV1", validated(live)))[0].calls[0].status, "0x1");
+  assert.ok(Number(await rpc(1, "eth_estimateGas", live)) > 21_000);
+
+  assert.match((await failure(1, "eth_simulateV1", validated(expiring(1)))).message, /expired/);
+  for (const method of ["eth_estimateGas", "eth_fillTransaction"]) assert.match((await failure(1, method, expiring(1))).message, /expired/);
+  assert.match((await failure(1, "eth_simulateV1", validated({ ...live, gas: toHex(20_000_000) }))).message, /gas limit too high/);
+});

@@ -10,7 +10,7 @@ use alloy_primitives::{Bytes, KECCAK256_EMPTY, TxKind, U64};
 use alloy_rlp::Encodable;
 use alloy_rpc_types_eth::TransactionRequest;
 use flotilla_machine::{CALL_GAS_CAP, Env, Error, Estimate, Machine, Status, Unsigned};
-use flotilla_protocol::{Chain, MAX_TX_BYTES, Refusal, Slot, TX_GAS_CAP};
+use flotilla_protocol::{Chain, MAX_TX_BYTES, Refusal, Slot, TX_GAS_CAP, signed_expiry};
 use overrides::Overrides;
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -39,9 +39,7 @@ impl Api {
 
     pub(super) async fn estimate_gas(&self, chain: Chain, params: &Params<'_>) -> Reply {
         let (call, env, state) = self.prepare(chain, params, overrides(params)?).await?;
-        if least_bytes(&call) > MAX_TX_BYTES {
-            return Err(Refusal::Oversized.into());
-        }
+        check_sendable(&call, &env)?;
         let show = |estimate| match estimate {
             Estimate::Gas(gas) => Ok(Json::quantity(gas)),
             Estimate::Fails { status, allowance, .. } if status.to_string() == "out of gas" => {
@@ -179,6 +177,15 @@ impl Api {
             limits::FETCH_ROUNDS
         )))
     }
+}
+
+/// What a signed transaction must meet, whatever the state, and a call need not.
+pub(super) fn check_sendable(call: &Unsigned, env: &Env) -> Result<(), Refusal> {
+    if least_bytes(call) > MAX_TX_BYTES {
+        return Err(Refusal::Oversized);
+    }
+    let expiry = call.access_list.as_ref().and_then(|list| signed_expiry(list));
+    if env.is_past(expiry) { Err(Refusal::Expired) } else { Ok(()) }
 }
 
 /// Signed, it is no shorter than this, whatever its type, nonce and fees.

@@ -152,9 +152,14 @@ impl Api {
     pub(super) async fn filter_logs(&self, params: &Params<'_>) -> Reply {
         let filter = self.filters.lock().touch(params.required(0)?, Instant::now())?;
         let Watch::Logs(query, _) = &filter.watch else { return Err(RpcError::UnknownFilter) };
-        let logs = self.logs(filter.chain, query.filter.clone()).await?;
+        let (mut asked, from) = (query.filter.clone(), ends(&query.filter)?.0);
+        // These tags have moved on since the backlog began.
+        if from.is_safe() || from.is_finalized() {
+            asked = asked.from_block(self.mirror.number(filter.backlog.start.slot));
+        }
+        let logs = self.logs(filter.chain, asked).await?;
         let mut passed = filter.passed().await;
-        if passed.end == filter.backlog.start && !ends(&query.filter)?.0.is_latest() {
+        if passed.end == filter.backlog.start && !from.is_latest() {
             passed.end = filter.backlog.end;
         }
         Ok(logs)

@@ -5,7 +5,7 @@ mod transfers;
 use super::{
     Api, Reply,
     calls::{
-        failure,
+        check_sendable, failure,
         overrides::{BlockOverrides, Overrides},
         unsigned,
     },
@@ -151,10 +151,14 @@ impl Api {
         if request.gas > Some(room) {
             return Err(RpcError::Simulation(-38015, format!("block gas limit reached: {room} gas is left")));
         }
+        if validates && request.gas > Some(TX_GAS_CAP) {
+            return Err(refused(Refusal::GasCap));
+        }
         let mut call = unsigned(home, request, &env)?;
         call.gas = call.gas.min(room);
         let nonce = self.nonce_in(&mut state, sender.map_err(refused)?).await?;
         if validates {
+            check_sendable(&call, &env).map_err(refused)?;
             call.access_list.get_or_insert_default();
             call.gas = call.gas.min(TX_GAS_CAP);
             match claimed.unwrap_or(nonce) {
