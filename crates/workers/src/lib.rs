@@ -6,6 +6,7 @@
 
 pub mod cores;
 pub mod shared;
+pub mod usage;
 
 use rayon::{ThreadPool, ThreadPoolBuilder};
 use std::sync::{

@@ -35,9 +35,10 @@ pub(crate) struct Room {
 
 /// Of some cores, since the machine started.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-struct Ticks {
-    idle: u64,
-    all: u64,
+pub(crate) struct Ticks {
+    pub idle: u64,
+    pub stolen: u64,
+    pub all: u64,
 }
 
 impl Room {
@@ -54,23 +55,31 @@ impl Room {
     }
 
     fn note(&mut self, slot: u64, bytes: u64, ticks: Ticks) {
-        let (idle, all) =
-            (ticks.idle.saturating_sub(self.ticks.idle), ticks.all.saturating_sub(self.ticks.all));
+        let Ticks { idle, all, .. } = ticks.since(self.ticks);
         let is_ample = idle as f64 > LEAST_IDLE * all as f64 && bytes as f64 <= SURGE * self.bytes as f64;
         *self = Self { slot, bytes, ticks, is_ample };
     }
 }
 
 impl Ticks {
+    pub fn since(self, earlier: Self) -> Self {
+        Self {
+            idle: self.idle.saturating_sub(earlier.idle),
+            stolen: self.stolen.saturating_sub(earlier.stolen),
+            all: self.all.saturating_sub(earlier.all),
+        }
+    }
+
     /// `stat` is the text of `/proc/stat`.
-    fn of(cores: &[usize], stat: &str) -> Self {
+    pub fn of(cores: &[usize], stat: &str) -> Self {
         let mut ticks = Self::default();
         for (name, fields) in stat.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' ')) {
             if name.parse().is_ok_and(|core| cores.contains(&core)) {
-                // The fourth and fifth are idle time, and those after the eighth repeat others.
+                // The fourth and fifth are idle time, the eighth is stolen, and those after it repeat others.
                 let times =
                     Vec::from_iter(fields.split(' ').take(8).filter_map(|time| time.parse::<u64>().ok()));
                 ticks.idle += times.iter().skip(3).take(2).sum::<u64>();
+                ticks.stolen += times.get(7).unwrap_or(&0);
                 ticks.all += times.iter().sum::<u64>();
             }
         }
@@ -85,14 +94,14 @@ mod tests {
     #[test]
     fn only_the_nodes_own_cores_count() {
         let stat = "cpu  9 9 9 9 9 9 9 9 9 9\ncpu0 9 9 9 9 9 9 9 9 9 9\ncpu1 1 2 3 40 50 6 7 8 1 1\nintr 1 1";
-        assert_eq!(Ticks::of(&[1, 2], stat), Ticks { idle: 90, all: 117 });
+        assert_eq!(Ticks::of(&[1, 2], stat), Ticks { idle: 90, stolen: 8, all: 117 });
     }
 
     #[test]
     fn there_is_no_room_on_a_full_machine_or_at_the_start_of_a_surge() {
         let (mut room, mut ticks) = (Room::default(), Ticks::default());
         let is_ample = |(bytes, idle)| {
-            ticks = Ticks { idle: ticks.idle + idle, all: ticks.all + 100 };
+            ticks = Ticks { idle: ticks.idle + idle, all: ticks.all + 100, ..ticks };
             room.note(room.slot + 1, bytes, ticks);
             room.is_ample
         };

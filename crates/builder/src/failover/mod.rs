@@ -1,4 +1,4 @@
-//! When a builder shows that it is alive, and when a standby takes over. Only `relief`, `links` and `peers` do I/O.
+//! When a builder shows that it is alive, and when a standby takes over. Only `relief`, `links`, `peers` and `supply` do I/O.
 
 use crate::sequencer::Standing;
 use flotilla_protocol::{Epoch, Lease};
@@ -8,6 +8,7 @@ mod links;
 mod peers;
 mod presence;
 mod relief;
+mod supply;
 #[cfg(test)]
 mod tests;
 

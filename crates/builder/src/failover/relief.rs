@@ -1,9 +1,9 @@
 //! Relieves a builder that is alive, but [does far worse](flotilla_net::health) than a standby would.
 //!
 //! Its heartbeats still reach the log, so nobody else would notice. Builders compare their delays through the log's
-//! leader, which any that can build reaches. Nothing here measures execution, so neither load nor a redo counts.
+//! leader, which any that can build reaches. Load and redos count only if they want cores that a standby could get.
 
-use super::{is_healthy, links::Links};
+use super::{is_healthy, links::Links, supply::Supply};
 use crate::{follow::take_over, sequencer::Standing};
 use flotilla_log::LogClient;
 use flotilla_net::{
@@ -38,11 +38,12 @@ pub struct Relief {
 
 impl Relief {
     pub async fn watch(self) -> Infallible {
-        let stalls = Stalls::default();
+        let (stalls, supply) = (Stalls::default(), Supply::default());
         tokio::select! {
             biased;
             never = stalls.measure() => never,
-            never = self.compare(&stalls) => never,
+            never = supply.measure() => never,
+            never = self.compare(&stalls, &supply) => never,
             never = self.node.ready.on_stop(self.relieved()) => never,
         }
     }
@@ -55,7 +56,7 @@ impl Relief {
         self.node.net.roster.with_role(Role::Builder).iter().any(|other| other.name != self.node.spec.name)
     }
 
-    async fn compare(&self, stalls: &Stalls) -> Infallible {
+    async fn compare(&self, stalls: &Stalls, supply: &Supply) -> Infallible {
         let (mut links, mut contest) =
             (Links::new(self.node.clone(), self.shards.clone()), Contest::new(PATIENCE));
         let (mut to_log, mut next_probes) = ([Duration::ZERO; SLOW_TRIPS], Instant::now());
@@ -76,7 +77,7 @@ impl Relief {
 
             let asked = Instant::now();
             let is_same_epoch = std::mem::replace(&mut epoch, lease.epoch) == lease.epoch;
-            match self.log.compare_builders(epoch, own.clone()).await {
+            match self.log.compare_builders(epoch, own.clone(), supply.cores()).await {
                 Ok(Some(delays)) => holder = delays,
                 // Over a slow link, each report expires before the next comes.
                 _ => holder.0.retain(|need, _| is_same_epoch && *need == LOG),

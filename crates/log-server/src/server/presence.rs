@@ -2,7 +2,7 @@
 
 use super::{attendance::Attendance, leases::Leases};
 use flotilla_log::messages::Report;
-use flotilla_net::health::Delays;
+use flotilla_net::health::{Cores, Delays, Need, UNSERVED};
 use flotilla_protocol::{Epoch, Slot};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -24,7 +24,7 @@ pub(super) struct Presence {
     pub leases: Leases,
     /// Each one's last report, and when that came.
     stores: BTreeMap<Arc<str>, (Instant, Report)>,
-    builder_delays: Option<(Epoch, Instant, Delays)>,
+    builder_delays: Option<(Epoch, Instant, Delays, Option<Cores>)>,
 }
 
 impl Presence {
@@ -42,13 +42,17 @@ impl Presence {
         }
     }
 
-    pub fn hear_builder_delays(&mut self, epoch: Epoch, delays: Delays) {
-        self.builder_delays = Some((epoch, Instant::now(), delays));
+    pub fn hear_builder_delays(&mut self, epoch: Epoch, delays: Delays, cores: Option<Cores>) {
+        self.builder_delays = Some((epoch, Instant::now(), delays, cores));
     }
 
-    pub fn builder_delays(&self, epoch: Epoch) -> Option<Delays> {
-        let (of, heard, delays) = self.builder_delays.as_ref()?;
-        (*of == epoch && heard.elapsed() < DELAYS_TIMEOUT).then(|| delays.clone())
+    /// As they compare with a `rival`'s cores. A lack of those weighs less than a need that is not met at all.
+    pub fn builder_delays(&self, epoch: Epoch, rival: Option<Cores>) -> Option<Delays> {
+        let (of, heard, mut delays, cores) = self.builder_delays.clone()?;
+        if cores.zip(rival).is_some_and(|(cores, rival)| cores.is_beaten_by(&rival)) {
+            delays.0.insert(Need::Processor, UNSERVED / 2);
+        }
+        (of == epoch && heard.elapsed() < DELAYS_TIMEOUT).then_some(delays)
     }
 
     pub fn hear_builder(&mut self, epoch: Epoch) {
@@ -80,5 +84,20 @@ impl Presence {
         let (heard, has_room) =
             self.stores.get(name).map_or((self.since, true), |(at, it)| (*at, it.has_room));
         (heard.elapsed() < STORE_TIMEOUT, has_room)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_builder_that_lacks_cores_loses_only_to_a_standby_that_has_them() {
+        let second = Duration::from_secs(1);
+        let mut presence = Presence::new(1, 1, false, Leases::new(second, &[]), Attendance::new(second));
+        let cores = |count, lacking| Cores { least: count, most: count, allowed: 8.0, hoped: 8.0, lacking };
+        presence.hear_builder_delays(1, Delays::default(), Some(cores(3.0, 5.0)));
+        let loses = |rival| presence.builder_delays(1, rival).unwrap().is_beaten_by(&Delays::default(), &[]);
+        assert_eq!([Some(cores(8.0, 0.0)), Some(cores(4.0, 0.0)), None].map(loses), [true, false, false]);
     }
 }

@@ -30,7 +30,7 @@ pub fn sample_requests(frame: &Frame) -> Vec<(&'static str, Bytes)> {
             to_voters: [("log-0".into(), Default::default())].into(),
             valid_for: Default::default(),
         }),
-        sample(CompareBuilders { epoch: 1, delays: Default::default() }),
+        sample(CompareBuilders { epoch: 1, delays: Default::default(), cores: Some(Default::default()) }),
         sample(GetWork { seen_version: None, cores: 1, workload: Default::default() }),
         sample(Subscribe { with_frames: true }),
         sample(AwaitLead(Some(Cursor { index: 0, mark }), Default::default())),

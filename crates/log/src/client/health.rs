@@ -5,7 +5,7 @@
 
 use super::{Inner, LogClient, LogError};
 use crate::messages::{CompareBuilders, RoundTrips, ToVoters};
-use flotilla_net::health::{Delays, RoundTrip, TOLERANCE, shared_interval};
+use flotilla_net::health::{Cores, Delays, RoundTrip, TOLERANCE, shared_interval};
 use flotilla_protocol::Epoch;
 use std::{
     collections::BTreeMap,
@@ -29,8 +29,13 @@ impl LogClient {
     }
 
     /// For builders. Tells this one's delays, and gives those of the holder of `epoch`.
-    pub async fn compare_builders(&self, epoch: Epoch, delays: Delays) -> Result<Option<Delays>, LogError> {
-        self.0.leader.call(&CompareBuilders { epoch, delays }, Duration::ZERO).await
+    pub async fn compare_builders(
+        &self,
+        epoch: Epoch,
+        delays: Delays,
+        cores: Option<Cores>,
+    ) -> Result<Option<Delays>, LogError> {
+        self.0.leader.call(&CompareBuilders { epoch, delays, cores }, Duration::ZERO).await
     }
 }
 

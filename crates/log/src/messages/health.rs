@@ -1,7 +1,7 @@
 //! What nodes tell the voters, so that each job goes to a node that [can do it](flotilla_net::health).
 
 use super::{LogNodes, NotLeader};
-use flotilla_net::health::Delays;
+use flotilla_net::health::{Cores, Delays};
 use flotilla_protocol::{Epoch, request};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
@@ -23,5 +23,8 @@ pub type ToVoters = BTreeMap<String, Duration>;
 pub struct CompareBuilders {
     pub epoch: Epoch,
     pub delays: Delays,
+    /// If these beat the holder's, the answer has that as a long delay for its processor.
+    #[serde(default)]
+    pub cores: Option<Cores>,
 }
 request!(CompareBuilders, "log.compare_builders", Result<Option<Delays>, NotLeader>);

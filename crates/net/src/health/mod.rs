@@ -7,11 +7,13 @@
 //! A node that is [stopping](Ready::stop) gives its job away by the same contest.
 
 mod contest;
+mod cores;
 mod meters;
 mod ready;
 mod stop;
 
 pub use contest::{Contest, Delays, Need, TOLERANCE, UNSERVED};
+pub use cores::Cores;
 pub(crate) use meters::cpu_time;
 pub use meters::{RoundTrip, Stalls};
 pub use ready::{Condition, Ready};

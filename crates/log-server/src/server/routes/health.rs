@@ -15,13 +15,13 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
             }
             voter.log_nodes()
         })
-        .add(Some(Role::Builder), |voter, caller, CompareBuilders { epoch, delays }| async move {
+        .add(Some(Role::Builder), |voter, caller, CompareBuilders { epoch, delays, cores }| async move {
             let is_holder = voter.feed.read(|ledger| ledger.is_holder(&caller.name, epoch));
             voter.lead(|presence, _| {
                 if is_holder {
-                    presence.hear_builder_delays(epoch, delays);
+                    presence.hear_builder_delays(epoch, delays, cores);
                 }
-                presence.builder_delays(epoch)
+                presence.builder_delays(epoch, cores)
             })
         })
         .0
