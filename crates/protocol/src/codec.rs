@@ -41,6 +41,12 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, bytes: &mut Vec<u8>) {
     postcard::to_io(value, bytes).expect("protocol types always serialise");
 }
 
+/// The length of what [`encode`] gives.
+pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    let counter = postcard::ser_flavors::Size::default();
+    1 + postcard::serialize_with_flavor(value, counter).expect("protocol types always serialise")
+}
+
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     meter::count(Work::DecodedBytes, bytes.len());
     match postcard::take_from_bytes(strip_version(bytes)?).map_err(DecodeError::malformed)? {

@@ -30,16 +30,23 @@ use std::{
     },
     time::Duration,
 };
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, watch},
+    time::{Instant, timeout},
+};
 
 const FRAMES_READ_AT_ONCE: usize = 32;
 /// How long the other voters have to commit an entry whose body this node has lost.
 const MISS_PATIENCE: Duration = Duration::from_secs(5);
+/// How long a body waits for others to be written before it is refused. The node fetches it later.
+const QUEUE_PATIENCE: Duration = Duration::from_secs(1);
 
 pub(super) struct Store {
     disk: Arc<dyn Disk>,
     journal: Journal,
     index: Arc<Mutex<Index>>,
+    /// A permit for each byte that may be waiting for the disk.
+    queue: Arc<Semaphore>,
     /// Sent on when a body has come, and when one is synced.
     arrivals: watch::Sender<()>,
     syncs: watch::Sender<()>,
@@ -62,7 +69,7 @@ pub(super) enum Need {
 #[derive(Default)]
 struct Index {
     /// Bodies that are being written.
-    unsynced: HashMap<FrameHash, Body>,
+    unsynced: HashMap<FrameHash, (Body, OwnedSemaphorePermit)>,
     places: HashMap<B256, Place>,
     /// From the oldest to the newest slot in each segment.
     segments: BTreeMap<u64, RangeInclusive<Slot>>,
@@ -102,6 +109,7 @@ impl Store {
             disk,
             journal,
             index: Arc::new(index.into()),
+            queue: Semaphore::new(MAX_FRAME_BYTES).into(),
             arrivals: Default::default(),
             syncs: Default::default(),
             missed: Mutex::default(),
@@ -166,6 +174,14 @@ impl Store {
         })
     }
 
+    /// Ends once every body that it holds now is synced.
+    pub async fn flush(&self) {
+        let unsynced = Vec::from_iter(self.index.lock().unsynced.keys().copied());
+        for hash in unsynced {
+            self.await_synced(&hash).await;
+        }
+    }
+
     /// Whether the body is synced.
     pub fn has_body(&self, hash: &FrameHash) -> bool {
         self.place(hash).is_some()
@@ -201,6 +217,13 @@ impl Store {
 
     /// Returns once it [holds](Self::holds) the body, whose header has this hash.
     pub async fn take(&self, hash: FrameHash, body: Body, need: Need) -> Result<(), StoreError> {
+        if self.holds(&hash) {
+            return Ok(());
+        }
+        let queueing = self.queue.clone().acquire_many_owned(body.packed.len().min(MAX_FRAME_BYTES) as u32);
+        let Ok(Ok(queued)) = timeout(QUEUE_PATIENCE, queueing).await else {
+            return Err(StoreError::Failed("its disk is too far behind".into()));
+        };
         let turn = self.journal.reserve().await.map_err(|error| StoreError::Failed(error.to_string()))?;
         let (bytes, free) = (body.packed.len() as u64, self.free_bytes.load(Relaxed));
         let fits = match need {
@@ -215,7 +238,7 @@ impl Store {
             if !fits {
                 return Err(StoreError::Full);
             }
-            index.unsynced.insert(hash, body.clone());
+            index.unsynced.insert(hash, (body.clone(), queued));
         }
         self.free_bytes.update(Relaxed, Relaxed, |free| free.saturating_sub(bytes));
         self.cache.lock().insert(hash, &body);
@@ -251,7 +274,7 @@ impl Store {
 
     pub fn in_memory(&self, hash: &FrameHash) -> Option<Body> {
         let cached = self.cache.lock().get(hash);
-        cached.or_else(|| self.index.lock().unsynced.get(hash).cloned())
+        cached.or_else(|| self.index.lock().unsynced.get(hash).map(|(body, _)| body.clone()))
     }
 
     pub async fn body(&self, hash: FrameHash) -> Result<Option<Bytes>, StoreError> {

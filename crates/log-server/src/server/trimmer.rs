@@ -13,7 +13,7 @@ use flotilla_log::messages::{CheckArchived, CheckArchives, Duties};
 use flotilla_protocol::Slot;
 use futures::{
     StreamExt,
-    future::{ready, try_join3},
+    future::{ready, try_join4},
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep};
 /// How long the archiver's check of a record counts. It must outlast a busy segment, also while the archive lags, or
 /// every node's reading would slow the archive further.
 const CHECK_LIFE: Duration = Duration::from_secs(300);
+const MEASURE_INTERVAL: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const FAILURE_PAUSE: Duration = Duration::from_secs(3);
 
@@ -63,15 +64,21 @@ impl Trimmer<'_> {
             let duties = fresh_duties().await;
             (duties.keep_from, checks.lock().stale_through(duties.finalized, duties.archived))
         };
-        try_join3(self.trim_fresh(&limits), self.trim_stale(&limits), self.measure_room(&limits))
+        // This never waits for the archive, so it keeps the checks current.
+        let note_checks = async {
+            loop {
+                limits().await;
+            }
+        };
+        try_join4(self.trim_fresh(&limits), self.trim_stale(&limits), self.measure_room(), note_checks)
             .await
-            .map(drop)
+            .map(|((), (), (), ())| ())
     }
 
-    /// This never waits for the archive, so it also keeps the [`Checks`] current.
-    async fn measure_room<F: Future>(&self, limits: impl Fn() -> F) -> Result<(), Error> {
+    /// It waits for no leader, since one may need this node's room for its first commit.
+    async fn measure_room(&self) -> Result<(), Error> {
         loop {
-            limits().await;
+            sleep(MEASURE_INTERVAL).await;
             self.store.measure_room().await?;
         }
     }

@@ -10,24 +10,31 @@
 //! The leader holds the proposal until it has rebuilt the body. If a proposal falls short, later ones repeat all items that
 //! are not yet acknowledged, until one is taken whole. So proposals may be lost, pass each other or be repeated, and the
 //! log still takes each item once and in order.
+//!
+//! No frame is taken on while most voters are too far behind to be sent its shares.
 
-use super::{LogClient, LogError, early, spread::spread, stores::Store};
+use super::{
+    ATTEMPT_TIMEOUT, LogClient, LogError, early,
+    spread::{self, spread},
+    stores::Store,
+};
 use crate::{
     body::{Body, MAX_FRAME_BYTES},
-    ledger::{Applied, Command, Item, Rejection},
+    ledger::{Applied, Command, Item, MAX_COMMAND_BYTES, Rejection},
     messages::{Acked, FollowAcks, ItemPlace, Offer, PutBody, StoreError},
 };
 use bytes::Bytes;
 use flotilla_commit::{Ack, Place, Span, Writer, WriterEffect, WriterInput};
 use flotilla_probe::{Step, step};
-use flotilla_protocol::{Branch, Epoch, ExtendError, Frame, FrameHash, Lease, Origins, Seal};
+use flotilla_protocol::{Branch, Epoch, ExtendError, Frame, FrameHash, Lease, Origins, Seal, codec};
 use futures::{
-    StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     stream::{self, FuturesUnordered},
 };
 use std::{
     collections::VecDeque,
     convert::Infallible,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -36,12 +43,14 @@ use std::{
 };
 use tokio::{
     sync::{Notify, mpsc, oneshot, watch},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 const QUEUE: usize = 16;
 /// The most items that are neither chosen nor committed, and the most in one proposal.
 const WINDOW: usize = 64;
+/// The most that a proposal's items may take. The rest is for the command around them.
+const PROPOSAL_BYTES: usize = MAX_COMMAND_BYTES - 64;
 /// The most that the ledger lacks. That outlasts an election.
 const MAX_OPEN: usize = 256;
 const QUEUED_ACKS: usize = 256;
@@ -52,6 +61,8 @@ const FULL_PROPOSAL: usize = 4;
 const MAX_BEATS: usize = 512;
 /// How often a frame that met a full log is offered again.
 const FULL_PAUSE: Duration = Duration::from_millis(25);
+/// How often it looks whether the voters have caught up with its shares.
+const SHARES_PAUSE: Duration = Duration::from_millis(2);
 /// Any proposal shows that the builder is alive, so a heartbeat this soon after one is left out.
 const JUST_HEARD: Duration = Duration::from_millis(15);
 const REFRESH_STORES: Duration = Duration::from_millis(250);
@@ -92,13 +103,46 @@ enum Input {
 struct Open {
     item: Item,
     body: Option<(FrameHash, Bytes)>,
+    /// What the item takes in a proposal.
+    bytes: usize,
+}
+
+impl Open {
+    fn new(item: Item, body: Option<(FrameHash, Bytes)>) -> Self {
+        Self { bytes: codec::encoded_len(&item), item, body }
+    }
+}
+
+/// How many of these go in one proposal. That is at least one, which the leader may then refuse.
+fn fitting<'a>(items: impl Iterator<Item = &'a Open>) -> usize {
+    let mut bytes = 0;
+    let fits = |(nth, item): &(usize, &Open)| {
+        bytes += item.bytes;
+        *nth == 0 || bytes <= PROPOSAL_BYTES
+    };
+    items.take(WINDOW).enumerate().take_while(fits).count()
+}
+
+/// Since when one leader has taken neither an item nor a body.
+#[derive(Default)]
+struct Stall(Option<(String, Instant)>);
+
+impl Stall {
+    /// Notes a refusal that took this long to come, and says whether to give up. What a leader cannot have spent on it
+    /// was an outage, which counts for nothing.
+    fn is_too_long(&mut self, leader: &str, waited: Duration) -> bool {
+        self.0.take_if(|(refuser, _)| refuser != leader || waited > ATTEMPT_TIMEOUT);
+        self.0.get_or_insert_with(|| (leader.into(), Instant::now())).1.elapsed() > STALL
+    }
 }
 
 enum Answer {
     /// So many of the proposal's items are in the log.
     Accepted(usize),
-    /// The leader could not take its frames.
-    Unready(Rejection),
+    /// The leader could not take its frames, and said so after this long.
+    Unready(Rejection, Duration),
+    /// No leader answered.
+    Outage,
 }
 
 /// Appends in one epoch. It rides out leader changes and full logs, and stops for good at its first error.
@@ -222,7 +266,10 @@ impl Pipeline {
         // Items are numbered from 0. `open` holds those from number `committed` on.
         let (mut open, mut flushes) = (VecDeque::<Open>::new(), VecDeque::new());
         let (mut committed, mut proposed, mut proposals) = (0, 0usize, FuturesUnordered::new());
-        let (mut fell_short, mut stuck_since, mut writer) = (false, None, Writer::new(Place::default()));
+        let (mut fell_short, mut stall, mut writer) =
+            (false, Stall::default(), Writer::new(Place::default()));
+        // At most one, which the next proposal waits for. It says whether the stall is over.
+        let mut remedy = FuturesUnordered::new();
         // Whether a stream, and not the ledger, was the last to let an item go.
         let mut is_streaming = false;
         loop {
@@ -231,16 +278,19 @@ impl Pipeline {
             }
             let taken = committed + open.len();
             let has_room = writer.in_flight() < WINDOW && open.len() < MAX_OPEN;
-            let is_gathering = !inputs.is_empty() && has_room;
+            let is_held_up = has_room && !spread::has_room(&self.log);
+            let is_gathering = !inputs.is_empty() && has_room && !is_held_up;
             // A repeat that cannot hold them all would bring no news.
-            let can_overlap = proposals.len() < MAX_PROPOSALS && (!fell_short || open.len() <= WINDOW);
+            let can_overlap =
+                proposals.len() < MAX_PROPOSALS && (!fell_short || fitting(open.iter()) == open.len());
             let is_sealing = open.back().is_some_and(|last| last.body.is_none());
             let is_awaited = !is_streaming || fell_short || is_sealing || !flushes.is_empty();
             let has_news = can_overlap && taken >= proposed + if is_awaited { 1 } else { FULL_PROPOSAL };
-            if !is_gathering && (has_news || !open.is_empty() && proposals.is_empty()) {
+            if !is_gathering && remedy.is_empty() && (has_news || !open.is_empty() && proposals.is_empty()) {
                 let skipped = if fell_short || proposals.is_empty() { 0 } else { proposed - committed };
                 let after = skipped.checked_sub(1).map(|last| ItemPlace::of(self.epoch, &open[last].item));
-                let items = Vec::from_iter(open.range(skipped..).take(WINDOW).map(|it| it.item.clone()));
+                let count = fitting(open.range(skipped..));
+                let items = Vec::from_iter(open.range(skipped..).take(count).map(|it| it.item.clone()));
                 let numbers = committed + skipped..committed + skipped + items.len();
                 (proposed, *self.last_proposal.lock()) = (numbers.end, Some(Instant::now()));
                 let proposal = self.propose(after, items);
@@ -257,23 +307,32 @@ impl Pipeline {
                             let last = open.drain(..numbers.start + accepted - committed).next_back();
                             let end = last.expect("it took some").item.span(self.epoch).end;
                             is_streaming &= writer.step(WriterInput::Applied(end)).is_empty();
-                            (committed, stuck_since) = (numbers.start + accepted, None);
+                            (committed, stall) = (numbers.start + accepted, Stall::default());
                         }
                     }
-                    (_, Answer::Unready(why)) => {
-                        if stuck_since.get_or_insert_with(Instant::now).elapsed() > STALL {
+                    (_, Answer::Outage) => (fell_short, stall) = (true, Stall::default()),
+                    (_, Answer::Unready(why, waited)) => {
+                        if stall.is_too_long(self.log.0.leader.last_known().name(), waited) {
                             return Err(LogError::Refused(why).into());
                         }
-                        match why {
-                            Rejection::Lacks(frames) => self.resend(&open, &frames).await?,
-                            _ => sleep(FULL_PAUSE).await,
-                        }
+                        remedy.push(match why {
+                            Rejection::Lacks(frames) => {
+                                let bodies = open.iter().filter_map(|it| it.body.clone());
+                                let lacked = bodies.filter(|(hash, _)| frames.contains(hash));
+                                self.resend(lacked.map(|(_, packed)| packed).collect()).left_future()
+                            }
+                            _ => sleep(FULL_PAUSE).map(|()| Ok(false)).right_future(),
+                        });
                         // Those behind it cannot succeed, and the next repeats them all.
                         proposals.clear();
                     }
                 },
+                Some(is_over) = remedy.next() => if is_over? {
+                    stall = Stall::default();
+                },
                 Some(Acked(ack)) = acks.recv() => is_streaming |= self.hear(ack, &mut writer, &open),
-                input = inputs.recv(), if has_room => {
+                () = async { sleep(SHARES_PAUSE).await }, if is_held_up => {}
+                input = inputs.recv(), if has_room && !is_held_up => {
                     let next = match input {
                         None => return Ok(()),
                         Some(Input::Flush(done)) => {
@@ -283,9 +342,9 @@ impl Pipeline {
                         Some(Input::Seal(item)) => self.send_seal(item),
                         Some(Input::Frame(frame, origins)) => self.send(&frame, origins, taken)?,
                     };
-                    // The first says where the run begins. The log refuses any other that is out of turn.
+                    // The first says where the run begins. The writer asserts that the others come in turn.
                     let span = next.item.span(self.epoch);
-                    if span.place != writer.next() {
+                    if taken == 0 {
                         writer = Writer::new(span.place);
                     }
                     writer.step(WriterInput::Append(span));
@@ -329,7 +388,7 @@ impl Pipeline {
         for voter in self.log.0.stores.all().iter().filter(|store| store.votes() && store.takes_more()) {
             tokio::spawn(voter.put(Offer(self.epoch, item.clone()), 0));
         }
-        Open { item, body: None }
+        Open::new(item, None)
     }
 
     fn send(&self, frame: &Frame, origins: Arc<Origins>, turn: usize) -> Result<Open, AppendError> {
@@ -342,31 +401,37 @@ impl Pipeline {
         let item = Item::SentFrame { header: frame.header.clone().into(), origins };
         let is_coded = body.packed.len() >= self.smallest_coded;
         spread(&self.log, hash, &body.packed, &Offer(self.epoch, item.clone()), turn, is_coded);
-        Ok(Open { item, body: Some((hash, body.packed)) })
+        Ok(Open::new(item, Some((hash, body.packed))))
     }
 
-    /// Sends the leader the whole bodies of these frames.
-    async fn resend(&self, open: &VecDeque<Open>, frames: &[FrameHash]) -> Result<(), AppendError> {
+    /// Sends the leader these whole bodies, and says whether that starts a [`Stall`] afresh: it took one, or it has gone.
+    async fn resend(&self, bodies: Vec<Bytes>) -> Result<bool, AppendError> {
         let (stores, target) = (self.log.0.stores.all(), self.log.0.leader.last_known());
         let Some(leader) = stores.iter().find(|store| store.address.name == target.name()) else {
-            return Ok(());
+            return Ok(false);
         };
-        let lacked = open.iter().filter_map(|it| it.body.clone()).filter(|(hash, _)| frames.contains(hash));
-        let put = |(_, packed): (FrameHash, Bytes)| {
+        let put = |packed: Bytes| {
             metrics::counter!("flotilla_log_resent_bodies_total", "from" => "builder").increment(1);
             let bytes = packed.len();
             tokio::spawn(leader.put(PutBody(packed), bytes))
         };
-        let mut answers = stream::iter(Vec::from_iter(lacked)).map(put).buffer_unordered(RESENDS_AT_ONCE);
+        let mut answers = stream::iter(bodies).map(put).buffer_unordered(RESENDS_AT_ONCE);
+        let gone = async {
+            sleep(STALL / 10).await;
+            while timeout(STALL / 3, self.log.0.leader.finds(&target)).await == Ok(true) {
+                sleep(STALL / 60).await;
+            }
+        };
+        let (mut is_taken, mut gone) = (false, pin!(gone));
         loop {
             tokio::select! {
                 biased;
                 answer = answers.next() => match answer {
-                    Some(Ok(Ok(()))) => {}
+                    Some(Ok(Ok(()))) => is_taken = true,
                     Some(Ok(Err(StoreError::Invalid(cause)))) => return Err(AppendError::Invalid(cause)),
-                    _ => return Ok(()),
+                    _ => return Ok(is_taken),
                 },
-                () = self.log.0.leader.replaced(&target, STALL / 10) => return Ok(()),
+                () = &mut gone => return Ok(true),
             }
         }
     }
@@ -376,11 +441,10 @@ impl Pipeline {
         let (accepted, stopped, has_room) =
             match self.log.propose_after(after, Command::Append { epoch: self.epoch, items }).await {
                 Ok(Applied::Appended { accepted, stopped, has_room }) => (accepted, stopped, has_room),
-                Ok(_) | Err(LogError::Unavailable | LogError::Refused(Rejection::OtherStream)) => {
-                    return Ok(Answer::Accepted(0));
-                }
+                Ok(_) | Err(LogError::Refused(Rejection::OtherStream)) => return Ok(Answer::Accepted(0)),
+                Err(LogError::Unavailable) => return Ok(Answer::Outage),
                 Err(LogError::Refused(why @ (Rejection::Lacks(_) | Rejection::DisksFull))) => {
-                    return Ok(Answer::Unready(why));
+                    return Ok(Answer::Unready(why, started.map_or(Duration::ZERO, |it| it.elapsed())));
                 }
                 Err(error) => return Err(error.into()),
             };

@@ -24,7 +24,8 @@ use tokio::{
 
 /// How long past its due time an answer may be before a search starts.
 const PATIENCE: Duration = Duration::from_millis(150);
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a call waits for one answer, unless earlier ones were slow.
+pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const LONGEST_WRITE: Duration = Duration::from_secs(16);
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// This often a search takes in every log node that the roster has by then. Calls that overlap can keep one going for ever.

@@ -29,6 +29,7 @@ pub use appender::{AppendError, Appender};
 pub use confirmed::Confirmed;
 pub use contacts::Contacts;
 pub use follower::{Follower, Select};
+pub use leader::ATTEMPT_TIMEOUT;
 pub use lineage::OtherHistory;
 pub(crate) use lineage::TELL_INTERVAL;
 pub use read::ask_for_body;

@@ -17,6 +17,14 @@ use std::sync::atomic::Ordering::Relaxed;
 pub(super) const SMALLEST_CODED: usize = 12 << 10;
 const CUTTERS: usize = 2;
 
+/// Whether another frame would reach the leader: most voters would be sent their shares, or else it would get the body.
+pub(super) fn has_room(log: &LogClient) -> bool {
+    let stores = &log.0.stores;
+    let leader_takes_more = || stores.all().iter().any(|it| log.0.leader.is(&it.peer) && it.takes_more());
+    stores.is_majority(|store| store.takes_more() && store.is_responsive())
+        || !stores.is_majority(Store::is_responsive) && leader_takes_more()
+}
+
 /// `turn` counts frames, and spreads the duties.
 pub(super) fn spread(
     log: &LogClient,

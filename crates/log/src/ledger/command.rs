@@ -9,7 +9,7 @@ use flotilla_protocol::{
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
 
-const MAX_COMMAND_BYTES: usize = 1 << 20;
+pub(crate) const MAX_COMMAND_BYTES: usize = 1 << 20;
 
 /// One entry of the log. Applying it a second time changes nothing, so any command may be retried.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -97,7 +97,7 @@ impl Command {
 
     /// Keeps Raft's entries small. Checked before a command is proposed.
     pub fn check_size(&self) -> Result<(), Rejection> {
-        if flotilla_protocol::codec::encode(self).len() <= MAX_COMMAND_BYTES {
+        if flotilla_protocol::codec::encoded_len(self) <= MAX_COMMAND_BYTES {
             return Ok(());
         }
         Err(Rejection::Invalid(format!("a command may take {MAX_COMMAND_BYTES} bytes")))

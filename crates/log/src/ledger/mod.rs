@@ -244,6 +244,11 @@ impl Ledger {
         };
         self.advance_verified(out);
         self.advance_final(out);
+        let slots = [self.archived, self.finalized, self.verified, self.sealed_slot()];
+        assert!(
+            slots.is_sorted(),
+            "the archived, final, verified and sealed slots are out of order: {slots:?}"
+        );
         outcome
     }
 
