@@ -17,9 +17,12 @@ use super::{
 use flotilla_commit::{Place, StreamId};
 use flotilla_log::ledger::Clearings;
 use flotilla_protocol::request;
+use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, pin::pin, time::Duration};
+
+const PROMPT_SYNC: Duration = Duration::from_millis(50);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Farewell {
@@ -58,6 +61,19 @@ pub(super) struct Kept {
     pub farewell: Option<Farewell>,
     /// The first start since then.
     claimed_by: Option<Boot>,
+}
+
+/// Takes so many of the peers as they answer, each with the time of its sync. The next start needs a write from every
+/// keeper, so those with slow disks come last. Spare keepers would be unsafe: two starts could each use other ones.
+pub(super) async fn choose_keepers<T>(answers: impl Stream<Item = (T, Duration)>, count: usize) -> Vec<T> {
+    let (mut answers, mut heard) = (pin!(answers), Vec::new());
+    while heard.iter().filter(|(_, sync)| *sync < PROMPT_SYNC).count() < count
+        && let Some(answer) = answers.next().await
+    {
+        heard.push(answer);
+    }
+    heard.sort_by_key(|(_, sync)| *sync);
+    heard.into_iter().take(count).map(|(peer, _)| peer).collect()
 }
 
 /// By name.

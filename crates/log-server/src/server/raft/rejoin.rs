@@ -20,7 +20,7 @@
 
 use super::{
     Configuration, Custody, Evidence, LEAD_EXPIRY, LogId, MAX_ENTRIES_SENT, Raft, Vote, Wal,
-    farewell::{Farewell, Farewells, Leave, Warnings},
+    farewell::{Farewell, Farewells, Leave, Warnings, choose_keepers},
     incarnation::Incarnations,
     standing::{Boot, GetEntries, GetStanding, LeaderId, Standing, Warn},
     survey::{Answers, Survey},
@@ -34,7 +34,7 @@ use flotilla_log::{
     client::Contacts,
     ledger::{RESTORE_STRIDE, StoreAddress},
 };
-use flotilla_net::Peer;
+use flotilla_net::{Peer, health::UNSERVED};
 use futures::{
     StreamExt,
     future::{join_all, ready},
@@ -221,15 +221,16 @@ impl Rejoin {
             stopped: self.farewells.stopped(),
             incarnations: self.incarnations.known(),
             tally: self.wal.notes().tally,
+            sync: self.wal.delay(),
         }
     }
 
-    /// Whether a node is sure, and has nearly all of this one's log. `None` if it does not answer.
+    /// Whether a node is sure, can write, and has nearly all of this one's log. `None` if it does not answer.
     pub async fn is_current(&self, node: &StoreAddress) -> Option<bool> {
         let index = |last: Option<LogId>| last.map_or(0, |last| last.index);
         let own = index(self.wal.standing().1);
         let other = self.contacts.peer(node).call(&GetStanding, ASK_TIMEOUT).await.ok()?;
-        Some(other.is_sure && index(other.last()) + MAX_ENTRIES_SENT >= own)
+        Some(other.is_sure && other.sync < UNSERVED && index(other.last()) + MAX_ENTRIES_SENT >= own)
     }
 
     /// Takes over what other voters have cleared, for ever. They may reach an archive or a node that this one cannot.
@@ -307,8 +308,8 @@ impl Rejoin {
         self.keep_warnings(None).await
     }
 
-    /// Stops Raft, and leaves a [farewell](super::farewell) with the first peers to answer. `None` if too few do. Its
-    /// acceptor must have stopped.
+    /// Stops Raft, and leaves a [farewell](super::farewell) with some peers. `None` if too few answer. Its acceptor
+    /// must have stopped.
     pub async fn leave(&self, raft: &Raft) -> Option<()> {
         raft.shutdown().await.ok()?;
         let (standing, members) = (self.wal.standing(), self.wal.configuration());
@@ -322,11 +323,12 @@ impl Rejoin {
             let peer = self.contacts.peer(voter);
             async move {
                 let answer = peer.call(&GetStanding, ASK_TIMEOUT).await.ok()?;
-                (answer.is_sure && peer.name() != self.name).then_some((peer, answer.kept.ticket))
+                (answer.is_sure && peer.name() != self.name)
+                    .then_some(((peer, answer.kept.ticket), answer.sync))
             }
         };
         let answers = FuturesUnordered::from_iter(members.addresses().map(ask)).filter_map(ready);
-        let peers: Vec<_> = answers.take(members.quorum() - 1).collect().await;
+        let peers = choose_keepers(answers, members.quorum() - 1).await;
         let belief = self.trust.get().clone();
         if !belief.is_sure() || !members.votes(&self.name) || peers.len() + 1 < members.quorum() {
             return None;

@@ -20,6 +20,7 @@ impl Transport for Running {
 impl Channel for Running {
     fn exchange(&self, _: &'static str, _: Bytes, _: Duration) -> BoxFuture<'_, Result<Bytes, CallError>> {
         let standing = Standing {
+            sync: Default::default(),
             tally: Default::default(),
             boot: 1,
             vote: Vote::new(0, 0),

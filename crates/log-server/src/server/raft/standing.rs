@@ -11,7 +11,7 @@ use flotilla_log::ledger::Clearings;
 use flotilla_protocol::request;
 use openraft::type_config::alias::LeaderIdOf;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 /// A term and who leads it, or hopes to. These are totally ordered.
 pub(super) type LeaderId = LeaderIdOf<Types>;
@@ -49,6 +49,9 @@ pub(super) struct Standing {
     pub stopped: BTreeMap<String, Farewell>,
     pub incarnations: Known,
     pub tally: Tally,
+    /// How long its current or last sync has taken.
+    #[serde(default)]
+    pub sync: Duration,
 }
 
 impl Standing {
