@@ -91,6 +91,15 @@ impl<I: Item, T: Clone> Acceptor<I, T> {
         &self.store
     }
 
+    /// How far its ledger and the whole items that it has reach, with no gap. `open` is that ledger's stream.
+    pub fn held(&self, open: Option<StreamId>) -> Place {
+        let accepted = open.and_then(|open| self.store.items(open, self.floor).last());
+        let from = accepted.map_or(self.floor, Item::end);
+        self.offered
+            .range(from..)
+            .fold(from, |end, (place, item)| if *place == end { item.end() } else { end })
+    }
+
     /// Whether a survey has stopped this stream. One that was never finished must be begun again.
     pub fn has_stopped(&self, stream: StreamId) -> bool {
         self.stopped >= stream

@@ -20,7 +20,7 @@ use flotilla_log::{
 };
 use flotilla_log_server::testing::made_up_frame;
 use flotilla_net::Caller;
-use flotilla_protocol::{Epoch, Event, Frame, Tip, cluster::Role};
+use flotilla_protocol::{Epoch, Event, Frame, Origins, Tip, cluster::Role};
 use std::{pin::pin, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -337,6 +337,13 @@ impl Builder {
     fn is_stored_on(&self, world: &World, name: &str) -> bool {
         let stored = world.stored_on(name);
         self.made.clone().all(|number| stored.contains(&number.to_string()))
+    }
+
+    /// A small frame whose item takes about so many bytes, as when its transactions came through many gateways.
+    pub async fn append_copies(&mut self, bytes: usize) {
+        let (frame, mut origins) = (self.make(SMALL), Origins::default());
+        origins.push(0, &Vec::from_iter((0..bytes as u64 / 11).map(|session| !session)));
+        self.appender.sent_frame(frame, origins).await.expect("an appender that runs");
     }
 
     /// Says how long a frame of this size took.

@@ -27,6 +27,8 @@ pub struct Platter {
     /// And one of bodies this much more.
     pub bodies_lag_ms: u64,
     pub nearly_full: bool,
+    /// Unless it is nearly full. `None` is plenty.
+    pub free_mib: Option<u64>,
     /// Its machine's.
     pub memory: BTreeMap<Subject, Mark>,
 }
@@ -134,7 +136,9 @@ impl Disk for SimDisk {
     }
 
     fn free_bytes(&self) -> Io<u64> {
-        self.after(0, |disk| Some(if disk.nearly_full { 100 << 20 } else { u64::MAX }))
+        self.after(0, |disk| {
+            Some(if disk.nearly_full { 100 << 20 } else { disk.free_mib.map_or(u64::MAX, |mib| mib << 20) })
+        })
     }
 
     fn stamp(&self) -> Io<B256> {

@@ -7,6 +7,7 @@
 
 mod actors;
 mod archive;
+mod backlog;
 mod bodies;
 mod dice;
 mod disk;
@@ -16,7 +17,9 @@ mod members;
 mod network;
 mod oracle;
 mod power;
+mod progress;
 mod pushes;
+mod reboots;
 mod rejoin;
 mod repair;
 mod replica;

@@ -23,6 +23,8 @@ use tokio::{
 
 pub type Name = Arc<str>;
 
+const SMALL_PACKET: usize = 4 << 10;
+
 #[derive(Default)]
 pub struct Weather {
     pub loss: f64,
@@ -41,6 +43,8 @@ pub struct Weather {
     pub rerouted: BTreeMap<(Name, Name), Name>,
     /// Messages to or from these wait.
     pub paused: BTreeSet<Name>,
+    /// Pairs of sender and receiver, between which no large request or answer passes.
+    pub small_packets: BTreeSet<(Name, Name)>,
     /// A node's calls of one method, which are all lost.
     pub muted: Option<(Name, &'static str)>,
 }
@@ -169,6 +173,11 @@ impl Link {
 
     async fn round_trip(&self, method: &'static str, request: Bytes) -> Option<Result<Bytes, CallError>> {
         let (net, from, to) = (&self.net, &self.host, &self.to);
+        let fits = |from: &Name, to: &Name, bytes: &Bytes| {
+            bytes.len() <= SMALL_PACKET
+                || !net.weather.lock().small_packets.contains(&(from.clone(), to.clone()))
+        };
+        fits(from, to, &request).then_some(())?;
         self.reach(method).await?;
         let life = net.life(to);
         let router = net.hosts.lock().routers.get(to).cloned();
@@ -180,6 +189,7 @@ impl Link {
         if let Some(transfer) = transfer {
             sleep(transfer).await;
         }
+        answer.iter().all(|answer| fits(to, from, answer)).then_some(())?;
         (net.life(to) == life && net.cross(to, from).await).then_some(answer)
     }
 }

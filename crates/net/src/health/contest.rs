@@ -31,6 +31,8 @@ pub enum Need {
     Shard(Shard),
     /// A node that is not about to stop, or to be removed.
     Lifetime,
+    /// Getting the job's work done, whatever holds that up. Release 0.6.0 cannot read it, so no message has it.
+    Progress,
 }
 
 impl Need {
@@ -72,7 +74,7 @@ impl Delays {
         delays
     }
 
-    fn of(&self, need: &Need) -> Duration {
+    pub fn of(&self, need: &Need) -> Duration {
         self.0.get(need).copied().unwrap_or_default()
     }
 

@@ -18,7 +18,7 @@ const SECOND_ROUND: Duration = Duration::from_millis(600);
 const MAX_DOUBLINGS: u32 = 3;
 const LONGEST_ROUND: Duration = SECOND_ROUND.saturating_mul(1 << MAX_DOUBLINGS);
 /// Both sides store the vote, and then comes the first entry. A checkpoint may take two more.
-const SYNCS_IN_ROUND: u32 = 5;
+pub(super) const SYNCS_IN_ROUND: u32 = 5;
 /// An heir needs up to four round trips, and may be nearly a lease away.
 const HEIRS_ROUND: Duration = Duration::from_secs(1);
 
@@ -28,14 +28,19 @@ pub(in crate::server) struct Succession(Mutex<Option<(u64, Instant)>>);
 
 impl Succession {
     pub async fn hand_over(&self, raft: &Raft, heir: u64) {
-        self.begin(raft.metrics().borrow_watched().current_term);
+        // If the heir fails, the others get a round before this voter, whose log may be the longest.
+        self.begin_at(raft.metrics().borrow_watched().current_term, Instant::now() + SECOND_ROUND);
         _ = raft.trigger().transfer_leader(heir).await;
     }
 
     pub(super) fn begin(&self, term: u64) {
+        self.begin_at(term, Instant::now());
+    }
+
+    fn begin_at(&self, term: u64, time: Instant) {
         let mut newest = self.0.lock();
         if newest.is_none_or(|(known, _)| known < term) {
-            *newest = Some((term, Instant::now()));
+            *newest = Some((term, time));
         }
     }
 

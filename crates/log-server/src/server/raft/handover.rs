@@ -3,8 +3,12 @@
 //! The leader does the asking. Raft needs only the connections that a leader opens, so it may stay in office though
 //! nobody can call it.
 
-use super::{LEAD_EXPIRY, Raft};
+use super::{
+    LEAD_EXPIRY, Raft,
+    progress::{Arrears, Progress, Work},
+};
 use crate::server::{Voter, reports::Callers};
+use flotilla_commit::Place;
 use flotilla_log::ledger::{Change, StoreAddress};
 use flotilla_net::health::{Contest, Delays, Need, RoundTrip, UNSERVED};
 use flotilla_protocol::request;
@@ -13,7 +17,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// Long enough for every caller to report twice.
@@ -34,12 +38,28 @@ pub(super) struct Fitness {
     delays: Delays,
     record: Option<Delays>,
     complaints: Callers,
+    /// The record's [`Need::Progress`].
+    #[serde(default)]
+    arrears: Duration,
+    #[serde(default)]
+    held: Place,
+}
+
+impl Fitness {
+    fn record(&self) -> Option<Delays> {
+        let mut record = self.record.clone()?;
+        record.0.insert(Need::Progress, self.arrears);
+        Some(record)
+    }
 }
 
 pub(super) fn fitness(voter: &Voter, leader: &str) -> Option<Fitness> {
+    let mut record = voter.contest.lock().record();
     voter.is_fit_to_lead().then(|| Fitness {
         delays: own_delays(voter),
-        record: voter.contest.lock().record(),
+        arrears: record.as_mut().and_then(|it| it.0.remove(&Need::Progress)).unwrap_or_default(),
+        record,
+        held: voter.held(),
         complaints: voter.reports.complaints_about(leader),
     })
 }
@@ -51,8 +71,8 @@ fn own_delays(voter: &Voter) -> Delays {
     // Raft takes no write without a lease.
     let quorum =
         Some(to_voters[to_voters.len() / 2]).filter(|delay| *delay < LEAD_EXPIRY).unwrap_or(UNSERVED);
-    let measured =
-        [(Need::Processor, voter.stalls.delay()), (Need::Disk, voter.wal.delay()), (Need::Quorum, quorum)];
+    let disk = if voter.wal.bodies().is_full() { UNSERVED } else { voter.wal.delay() };
+    let measured = [(Need::Processor, voter.stalls.delay()), (Need::Disk, disk), (Need::Quorum, quorum)];
     let lifetime = voter.ready.lifetime().or(is_being_removed(voter).then_some((Need::Lifetime, UNSERVED)));
     // A leader must store each frame that it proposes.
     let room = (!voter.wal.bodies().has_room()).then_some((Need::Stores, UNSERVED));
@@ -121,11 +141,16 @@ async fn compare_with(voter: &Voter, raft: &Raft, others: &[Other]) {
     };
     let asking = join_all(heirs.clone().into_iter().map(ask));
     let judging = async {
-        let mut turn = Contest::new(TURN);
+        let (mut turn, mut progress) = (Contest::new(TURN), Progress::default());
         loop {
             sleep(INTERVAL).await;
             let answers = answers.lock().clone();
-            let Some(field) = leads().then(|| Field::of(voter, &answers, &heirs, others)) else { continue };
+            if !leads() {
+                progress = Progress::default();
+                continue;
+            }
+            let arrears = progress.note(work(voter, raft, &answers, others.len()), Instant::now());
+            let field = Field::of(voter, arrears, &answers, &heirs, others);
             let better = field.first(|rival| field.own.is_beaten_by(rival, &field.records));
             let other = field.first(|rival| field.own.needs_a_turn_of(rival));
             let (is_lost, is_over) =
@@ -141,6 +166,22 @@ async fn compare_with(voter: &Voter, raft: &Raft, others: &[Other]) {
     let _: (Vec<()>, ()) = join(asking, judging).await;
 }
 
+/// So many `others` were asked for these `answers`.
+fn work(voter: &Voter, raft: &Raft, answers: &BTreeMap<usize, Fitness>, others: usize) -> Work {
+    let mut syncs = Vec::from_iter(answers.values().map(|answer| answer.delays.of(&Need::Disk)));
+    syncs.resize(others, UNSERVED);
+    syncs.push(Duration::ZERO);
+    syncs.sort();
+    let (held, metrics) = (voter.held(), raft.metrics().borrow_watched().clone());
+    Work {
+        held,
+        held_by_others: answers.values().map(|answer| answer.held).max().unwrap_or_default(),
+        committed: metrics.last_applied.map(|entry| entry.index),
+        appended: metrics.last_log_index,
+        sync: syncs[syncs.len() / 2].max(voter.wal.delay()),
+    }
+}
+
 /// The delays that the leader has, and that each heir would.
 struct Field {
     own: Delays,
@@ -149,23 +190,31 @@ struct Field {
 }
 
 impl Field {
-    fn of(voter: &Voter, answers: &BTreeMap<usize, Fitness>, heirs: &[usize], others: &[Other]) -> Self {
+    fn of(
+        voter: &Voter,
+        arrears: Arrears,
+        answers: &BTreeMap<usize, Fitness>,
+        heirs: &[usize],
+        others: &[Other],
+    ) -> Self {
         let (mut callers, placement, stores) = (voter.reports.all(), voter.placement(), &voter.log.0.stores);
         callers.0.extend(answers.values().flat_map(|answer| answer.complaints.0.clone()));
-        let as_leader = |name: &str, mut delays: Delays| {
+        let as_leader = |name: &str, mut delays: Delays, progress| {
+            delays.0.insert(Need::Progress, progress);
             let has_stores =
                 stores.is_majority(|store| callers.round_trip(&store.address.name, name) < UNSERVED);
             delays.0.extend((!has_stores).then_some((Need::Stores, UNSERVED)));
             delays.0.extend(callers.delays(name, &placement).0);
             delays
         };
+        let as_heir = |id: &usize| {
+            let Fitness { delays, held, .. } = answers.get(id)?;
+            Some((*id, as_leader(&others[*id].1.name, delays.clone(), arrears.delay_of(*held))))
+        };
         Self {
-            own: as_leader(voter.name(), own_delays(voter)),
-            heirs: heirs
-                .iter()
-                .filter_map(|id| Some((*id, as_leader(&others[*id].1.name, answers.get(id)?.delays.clone()))))
-                .collect(),
-            records: answers.values().filter_map(|answer| answer.record.clone()).collect(),
+            own: as_leader(voter.name(), own_delays(voter), arrears.delay()),
+            heirs: heirs.iter().filter_map(as_heir).collect(),
+            records: answers.values().filter_map(Fitness::record).collect(),
         }
     }
 

@@ -13,6 +13,7 @@ mod incarnation;
 mod machine;
 mod mandate;
 mod network;
+mod progress;
 mod rejoin;
 #[cfg(test)]
 mod rejoin_tests;

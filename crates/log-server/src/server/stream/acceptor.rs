@@ -96,6 +96,12 @@ impl Voter {
         Some(Member { process: acceptor.process(), is_fit, is_leaving, has_stopped, offered: *offered })
     }
 
+    /// How far it could order the builder's items with nothing from any other node.
+    pub fn held(&self) -> Place {
+        let (open, place) = self.feed.read(|it| (it.stream().map(|open| open.id), it.place()));
+        self.acceptor(|it| it.held(open)).unwrap_or_default().max(place)
+    }
+
     pub(super) fn acceptor<T>(&self, act: impl FnOnce(&mut Acceptor<Streamed, Tip>) -> T) -> Option<T> {
         self.streams.running.lock().as_mut().map(|running| act(&mut running.acceptor))
     }
@@ -210,10 +216,12 @@ async fn run(
 }
 
 /// For a voter that is stopping. It gives the leader a moment to leave it out, so that no survey needs it, and then
-/// acknowledges nothing more.
+/// acknowledges nothing more. Its tail is whole on its disk by the end, since after a reboot nothing would show that a
+/// record with no body was never acknowledged.
 pub(in crate::server) async fn leave(voter: &Voter) {
     let (mut applied, process) = (voter.feed.applied(), voter.acceptor(|it| it.process()));
     let is_left_out = || open_stream(voter).zip(process).is_none_or(|(open, own)| !open.names(own));
     _ = timeout(ASK_TIMEOUT, async { while !is_left_out() && applied.changed().await.is_ok() {} }).await;
     *voter.streams.running.lock() = None;
+    voter.wal.bodies().flush().await;
 }

@@ -10,12 +10,12 @@ use crate::server::{Voter, routes::write_once, store::Need, trust::unused_branch
 use flotilla_commit::{Finding, Item as _, Ledger as _, Place, Stream, StreamId, Survey};
 use flotilla_log::{
     client::ask_for_body,
-    ledger::{Clearings, Command, Ledger, Outcome, StreamCommand, Streamed},
+    ledger::{Applied, Clearings, Command, Ledger, Outcome, Rejection, StreamCommand, Streamed},
     messages::NotLeader,
 };
 use flotilla_net::{Caller, Peer};
 use flotilla_probe::{Bug, Step, is_planted, step};
-use flotilla_protocol::{FrameHeader, cluster::Role};
+use flotilla_protocol::{ExtendError, FrameHeader, cluster::Role};
 use futures::{
     FutureExt, StreamExt,
     future::{OptionFuture, join, join_all, maybe_done},
@@ -152,7 +152,14 @@ async fn take_tail(voter: &Voter, stream: StreamId, holder: &Peer, end: Place) -
         unconstrained(taking.as_mut()).now_or_never();
         takes.push(taking);
     }
-    join_all(takes).await;
+    for mut taking in takes {
+        taking.as_mut().await;
+        // An earlier write may have failed, and a log that has gone back may lack what the acceptors' ledgers had.
+        if let Some(Ok(Ok(Applied::Appended { stopped: Some(why), .. }))) = taking.as_mut().take_output() {
+            let is_excused = why == Rejection::Extend(ExtendError::NotAtTip) || !voter.unsettled().is_empty();
+            assert!(is_excused, "the ledger refused an item that {} had accepted: {why}", holder.name());
+        }
+    }
     voter.lead(|_, _| lacks().is_none())
 }
 
