@@ -12,6 +12,7 @@ A review listed each test that became less strict between 0.5.0 and 0.6.0. A mod
 | Any probe with no receipt could keep an old timestamp. | Only one that the history marks as a competitor can. |
 | No test bounded the gap in receipts across a move to new rules. | The test that rolls to the next release's build allows 2 s, through the move. It saw 80 ms. The simulation cannot move until there are rules 7. |
 | K38 could show as either of two violations and K37 as any refusal, beside nine kinds of lateness. | On eight overloaded cores no one sign came in every run. So `workloads/slow-redo.toml` provokes both: a saturated builder's redo takes as long as its work did, at any speed. K37 must show as `redo_stalled`, and K38 as `slow-outcome`, which took 26 s of 10. Only the four kinds that the issue lists may come with them. The two overloaded runs stay, and must give no wrong answer. |
+| CI ran `--overlap` only with a planted bug. | It runs two plain seeds too. The three single seeds that failed before the release stay out, because each build gives a seed another run. |
 | A test required a clock that is 23 hours ahead to be believed. | It is K12's expected failure. |
 
 ## Judged

@@ -41,6 +41,13 @@ fn simulate(arguments: &[&str]) -> (bool, String) {
     (output.status.success(), String::from_utf8(output.stdout).unwrap())
 }
 
+/// Few drawn seeds have frames that both overlap and conflict.
+#[test]
+fn promises_hold_while_frames_are_drafted_side_by_side() {
+    let (has_passed, summary) = simulate(&["0..2", "--overlap"]);
+    assert!(has_passed && summary.contains("frames ahead 2"), "{summary}");
+}
+
 /// Fails with the bug's id if any of a few seeds that provoke it shows this violation.
 fn assert_not_shown(bug: &str, violation: &str) {
     let (has_passed, summary) = simulate(&["0..4", "--provoke", bug]);
