@@ -56,11 +56,11 @@ pub enum Error {
     )]
     Doubtful { slot: u64, cause: Box<Error> },
     #[error(
-        "{0} belongs to a copy of this network with another history and other archives, so publish to another URL. If \
+        "{0} belongs to a copy of this network with other archives and another last restore, so publish to another URL. If \
          that copy is gone for good, delete exports/owner.json there"
     )]
     OtherOwner(String),
-    #[error("the log has given up slots that were final")]
+    #[error("the log has been restored, or has given up slots that were final")]
     WentBack,
     #[error("the saved progress is damaged, or is another network's")]
     Progress,

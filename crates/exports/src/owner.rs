@@ -2,27 +2,27 @@
 //! differs from the restored network only in its archives.
 
 use flotilla_archive::Location;
-use flotilla_log::ledger::HistoryId;
-use flotilla_protocol::codec;
+use flotilla_protocol::{Slot, codec};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Owner {
-    history: String,
+    /// The slot to which it was last restored, or 0. A history's id would not do, since any full stop changes that.
+    restored_through: Slot,
     /// The hashes of their URLs, since anyone may read this.
     archives: BTreeSet<String>,
 }
 
 impl Owner {
-    pub fn new(history: HistoryId, archives: &[Location]) -> Self {
+    pub fn new(restored_through: Slot, archives: &[Location]) -> Self {
         let hash = |archive: &Location| format!("{:x}", codec::hash_bytes(archive.name.as_bytes()));
-        Self { history: history.to_string(), archives: archives.iter().map(hash).collect() }
+        Self { restored_through, archives: archives.iter().map(hash).collect() }
     }
 
-    /// A restore changes the history, and a move the archives, but neither changes both.
+    /// A drill both restores and has other archives. The network does one at a time.
     pub fn succeeds(&self, earlier: &Self) -> bool {
-        self.history == earlier.history
+        self.restored_through == earlier.restored_through
             || self.archives == earlier.archives
             || !self.archives.is_disjoint(&earlier.archives)
     }

@@ -64,7 +64,8 @@ impl Publisher {
 
     async fn run_on_one_history(&self, whole: impl FnMut(Slot)) -> Result<Infallible> {
         let status = self.sources.log.status().await?;
-        let owner = Owner::new(status.history, &Location::parse_all(&self.sources.cluster.archives)?);
+        let owner =
+            Owner::new(status.restored_through(), &Location::parse_all(&self.sources.cluster.archives)?);
         let (anchor, is_named) =
             (self.anchor(status.finalized).await?, self.exports.check_owner(&owner).await?);
         *self.passed.lock() = anchor;
@@ -73,15 +74,15 @@ impl Publisher {
             self.exports.put_owner(&owner).await?;
         }
         tokio::select! {
-            ended = self.follow() => ended,
+            ended = self.follow(status.restored_through()) => ended,
             never = self.keep(whole) => Ok(never),
         }
     }
 
-    /// Fails only when the log gives slots up.
-    async fn follow(&self) -> Result<Infallible> {
+    /// Fails only when the log is restored again, or gives slots up.
+    async fn follow(&self, restored_through: Slot) -> Result<Infallible> {
         loop {
-            match self.store_new().await {
+            match self.store_new(restored_through).await {
                 Ok(()) => sleep(POLL_INTERVAL).await,
                 Err(error @ Error::WentBack) => return Err(error),
                 Err(error) => {
@@ -92,9 +93,13 @@ impl Publisher {
         }
     }
 
-    async fn store_new(&self) -> Result<()> {
+    async fn store_new(&self, restored_through: Slot) -> Result<()> {
         let last = *self.passed.lock();
-        let finalized = self.sources.log.status().await?.finalized;
+        let status = self.sources.log.status().await?;
+        if status.restored_through() != restored_through {
+            return Err(Error::WentBack);
+        }
+        let finalized = status.finalized;
         if finalized == last.0 {
             return Ok(());
         }

@@ -433,7 +433,7 @@ fn nothing_is_stored_above_exports_that_a_restore_may_have_given_up() {
 }
 
 #[test]
-fn the_publisher_of_a_restored_copy_leaves_the_networks_exports_alone() {
+fn a_bucket_follows_its_archives_move_but_not_a_restored_copy() {
     let mut rig = Rig::new("300");
     let mut publisher = rig.publisher("first.log", &[]);
     publisher.prints("ready");
@@ -441,10 +441,7 @@ fn the_publisher_of_a_restored_copy_leaves_the_networks_exports_alone() {
     rig.auditor().verifies(busy + 2);
     drop(publisher);
     rig.cluster.stop();
-    let stored = rig.runtime.block_on(rig.exports().slots()).unwrap();
 
-    // From here on the directory is the copy, whose archive is elsewhere and older.
-    rig.lose_records(busy);
     let open = |prefix| Folder::open(&rig.server.url(prefix), Some(S3Server::keys())).unwrap();
     let (archive, copy, mut folders) = (open("archive"), open("copy"), vec![String::new()]);
     while let Some(folder) = folders.pop() {
@@ -456,6 +453,16 @@ fn the_publisher_of_a_restored_copy_leaves_the_networks_exports_alone() {
     }
     let config = fs::read_to_string(rig.path("config.toml")).unwrap();
     fs::write(rig.path("config.toml"), config.replace("records/archive", "records/copy")).unwrap();
+    rig.cluster.resume(&[]);
+    let mut publisher = rig.publisher("moved.log", &[]);
+    publisher.prints("ready:");
+    rig.auditor().verifies(rig.send(1));
+    drop(publisher);
+    rig.cluster.stop();
+    let stored = rig.runtime.block_on(rig.exports().slots()).unwrap();
+
+    // From here on the directory is a drill's, with the archive that the network has left behind.
+    fs::write(rig.path("config.toml"), config).unwrap();
     fs::remove_dir_all(rig.path("data")).unwrap();
     exits(0, &mut rig.cluster.command(&["restore", "--force"]));
     rig.cluster.resume(&[]);
