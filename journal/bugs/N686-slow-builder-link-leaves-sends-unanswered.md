@@ -8,3 +8,4 @@
 - **Test:** `refusals_are_collected_though_every_answer_takes_over_two_seconds`, which failed without it. The tester's case now gets refusals within 4.3 and 5.9 s.
 - **Limit:** a link that is slow but open is not bypassed, so its sends are refused. With a round trip of 1.5 s that gateway also stays ready.
 - **Cost:** an attempt to connect that this poll begins is given 3 s, not 2, and the lookup of the builder's name has longer too.
+- **On the stream:** that test went with the poll. "the builder's refusals arrive though all that it says takes over two seconds", in `cut-off.test.mjs`, now shows the same on a real cluster.

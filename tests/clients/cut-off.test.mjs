@@ -41,8 +41,12 @@ async function behindProxies(t, isCut, lagMs = () => 0) {
       const far = createConnection(Number(port), "127.0.0.1");
       for (const [from, to] of [[near, far], [far, near]]) {
         from.setNoDelay().on("error", () => {}).on("close", () => to.destroy());
-        const lag = from === far ? lagMs(name) : 0;
-        from.on("data", (bytes) => (isCut(name) ? from.destroy() : lag ? setTimeout(() => to.write(bytes), lag) : to.write(bytes)));
+        let written = Promise.resolve();
+        from.on("data", (bytes) => {
+          if (isCut(name)) return void from.destroy();
+          const lag = from === far ? lagMs(name) : 0;
+          written = Promise.all([written, lag && sleep(lag)]).then(() => void to.write(bytes));
+        });
       }
     });
     await once(proxy.listen(0, "127.0.0.1").unref(), "listening");
@@ -83,6 +87,23 @@ test("a gateway is not ready while it is cut off from only the builder, or only 
     assert.deepEqual([code, data?.reason], role === "log_leader" ? [4, "not_ready"] : [5, undefined], role);
     cut = "";
     await eventually(async () => (await send()).result);
+  }
+});
+
+test("the builder's refusals arrive though all that it says takes over two seconds", { skip }, async (t) => {
+  let slowedAt = Infinity;
+  // A link that slowed at once would fall silent, and be bypassed through a voter.
+  const lag = () => Math.min(Math.max(0, performance.now() - slowedAt) / 2, 2_200);
+  const ready = await behindProxies(t, () => false, (name) => (name.startsWith("builder") ? lag() : 0));
+  const { sign } = await newUser(1);
+  await eventually(async () => (await ready()) === 200);
+  slowedAt = performance.now();
+  await eventually(() => lag() === 2_200);
+  for (const value of [10n ** 30n, 10n ** 31n]) {
+    const sentAt = performance.now();
+    const { error } = await ask(urlAt(1, 1), "eth_sendRawTransactionSync", await sign(0, { value }), 10_000, { resend: true });
+    t.diagnostic(`${error?.message}, after ${Math.round(performance.now() - sentAt)} ms`);
+    assert.ok([-32000, -32005].includes(error?.code ?? 0), error?.message);
   }
 });
 

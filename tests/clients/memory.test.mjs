@@ -141,7 +141,7 @@ test("arguments count as what they take once they are parsed", { skip }, async (
   await within(300, async () => assert.equal((await ask(urlAt(1, 1), "eth_simulateV1", { blockStateCalls })).error?.code, -32005), 1);
 });
 
-test("batches that there is no memory for are refused before they start, and their sends get code 4", { skip }, async () => {
+test("batches that there is no memory for are refused before they start, and their sends get neither a refusal nor code 4", { skip }, async () => {
   const { sign } = await newUser(1);
   const raw = await sign(1);
   // The send waits for an earlier nonce, and keeps its batch's room until the first batch has been answered.
@@ -153,7 +153,7 @@ test("batches that there is no memory for are refused before they start, and the
   await rpc(1, "eth_sendRawTransactionSync", await sign(0));
   const replies = await Promise.all(posts);
   const refused = replies.filter(([, read]) => read.error);
-  assert.deepEqual(new Set(refused.map((errors) => errors.map((/** @type {any} */ { error }) => error.code).join(" "))), new Set(["4 -32005 4"]));
+  assert.deepEqual(new Set(refused.map((errors) => errors.map((/** @type {any} */ { error }) => error.code).join(" "))), new Set(["-32011 -32005 -32011"]));
   assert.ok(refused.length < replies.length);
 });
 

@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { http, keccak256, parseEther } from "viem";
 import WebSocket from "ws";
+import { known } from "./known.mjs";
 import { openSocket } from "./socket.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
@@ -63,10 +64,44 @@ test("of many copies of a sync send one succeeds, at once or later and on any ga
     const copy = (/** @type {number} */ gateway) => ask(urlAt(gateway % 3, 1), "eth_sendRawTransactionSync", raw);
     const copies = () => Promise.all([0, 0, 1, 1, 2, 2].map((nth) => copy(nth + nonce)));
     const replies = [...(await copies()), ...(await copies())];
-    const known = replies.filter(({ error }) => error?.code === -32010 && error.message === "already known" && error.data === keccak256(raw));
+    const denied = replies.filter(({ error }) => error?.code === -32010 && error.message.startsWith("already executed") && error.data === keccak256(raw));
     const receipts = replies.flatMap(({ result }) => result ?? []);
-    assert.deepEqual([receipts.length, known.length], [1, 11], JSON.stringify(replies));
+    assert.deepEqual([receipts.length, denied.length], [1, 11], JSON.stringify(replies));
     for (const gateway of [0, 1, 2]) assert.deepEqual((await sendSync(gateway, raw)).result, receipts[0]);
+  }
+});
+
+test("of hundreds of equal calls viem reports one, and does not take the rest for a low nonce", { skip }, async () => {
+  for (const gateway of [0, 2]) {
+    const { account, address, sign } = await newUser(1);
+    const wallet = connect(1, account, http(urlAt(gateway, 1), { batch: true, timeout: 60_000 }));
+    const fields = { to: address, nonce: 1, gas: 200_000n, maxFeePerGas: 10n ** 9n, maxPriorityFeePerGas: 0n };
+    const raw = await account.signTransaction({ ...fields, chainId: chainId(1) });
+    const pay = () => wallet.sendTransactionSync(fields).then(() => "paid", (error) => `${error.walk().code} ${error.cause.name}`);
+    const outcomes = Promise.all(Array.from({ length: 200 }, pay));
+    await eventually(async () => (await status(gateway, raw)).state === "pending");
+    await receiptOf(gateway, await sign(0));
+    assert.deepEqual((await outcomes).toSorted(), [...Array(199).fill("-32010 RpcRequestError"), "paid"]);
+  }
+});
+
+test("a copy shares the refusal of the one that it joins, but not an earlier expiry", { skip }, async () => {
+  for (const gateway of [0, 2]) {
+    const { sign } = await newUser(1);
+    /** @param {[string, ...unknown[]][]} calls */
+    const together = async (...calls) => {
+      const body = JSON.stringify(calls.map(([method, ...params], id) => ({ jsonrpc: "2.0", id, method, params })));
+      /** @type {any[]} */
+      const replies = await (await fetch(urlAt(gateway, 1), { method: "POST", body })).json();
+      return replies.map(({ result, error }) => result?.status ?? error.data?.reason ?? error.code);
+    };
+    const [SYNC, PLAIN, raw, early] = ["eth_sendRawTransactionSync", "eth_sendRawTransaction", await sign(0), await sign(2)];
+    const expired = { resend: true, expiresAtMs: 1 };
+    assert.deepEqual(await together([SYNC, raw, null, expired], [SYNC, raw, null, expired]), ["expired", "expired"]);
+    // The first may learn of another's run before it is refused.
+    const [first, ...later] = await together([SYNC, raw, null, { expiresAtMs: 1 }], [SYNC, raw], [SYNC, raw]);
+    assert.deepEqual([["expired", -32010].includes(first), later.toSorted()], [true, [-32010, "0x1"]], `${first}`);
+    assert.deepEqual(await together([PLAIN, early], [PLAIN, early], [SYNC, early], [SYNC, early, null, { resend: true }]), [6, 6, 6, 6]);
   }
 });
 
@@ -81,7 +116,7 @@ test("the next copy of a sync send succeeds in place of one that timed out", { s
     await eventually(async () => (await status(gateway, early)).slot);
     await receiptOf(gateway, await sign(2));
     assert.equal((await (joined ?? copy())).result?.status, "0x1");
-    assert.equal((await copy()).error?.message, "already known");
+    assert.equal((await copy()).error?.code, -32010);
   }
 });
 
@@ -142,7 +177,39 @@ test("viem does not take a revoked payment's new receipt for that of an equal on
     await sleep(500);
     return [outcome];
   });
-  assert.equal(await second, -32010);
+  assert.equal(await second, -32011);
+});
+
+/** A payment that succeeded and was dropped, by a competitor that a second reorg replaced. Nothing if a seal spoiled that. */
+async function droppedWithFreeNonce() {
+  const [payer, other] = [await nextUser(), await nextUser()];
+  await reached("finalized", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
+  const authorizationList = [await payer.account.signAuthorization({ chainId: chainId(1), address: other.address, nonce: 0 })];
+  const [raw, competitors] = [await payer.sign(0), [await other.sign(0, { authorizationList }), await other.sign(0)]];
+  return paused("verifier", async () => {
+    // No slot from these on becomes final meanwhile.
+    await reached("latest", BigInt(await rpc(1, "eth_blockNumber")) + 2n);
+    const { blockNumber } = await receiptOf(0, raw);
+    for (const competitor of competitors) {
+      await reorg(Number(await rpc(1, "eth_blockNumber")) - Number(blockNumber) + 2, competitor);
+      await eventually(async () => !(await rpc(1, "flotilla_getStatus")).redoing);
+      if ((await status(0, competitor)).state !== "executed") return undefined;
+      if (competitor === competitors[0] && (await status(0, raw)).state !== "dropped") return undefined;
+    }
+    return raw;
+  });
+}
+
+test("a payment that was dropped succeeds no second time through another gateway", { skip }, async () => {
+  for (const gateway of [1, 2]) {
+    const raw = await eventually(droppedWithFreeNonce);
+    assert.equal((await ask(urlAt(gateway, 1), "eth_sendRawTransactionSync", raw)).error?.code, -32010);
+    assert.equal((await sendSync(gateway, raw)).result?.status, "0x1");
+  }
+});
+
+known("N1425", "a second redo runs a dropped payment whose nonce it frees", async () => {
+  assert.equal((await status(0, await eventually(droppedWithFreeNonce))).state, "executed", "N1425: it stays dropped");
 });
 
 test("a pending nonce counts a waiting send's authorization only if its sender signed it", { skip }, async () => {

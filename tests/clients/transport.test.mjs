@@ -103,9 +103,9 @@ test("behind a gap, a send is pending, and then gets code 6 with the expected no
   for (const raw of raws) assert.equal((await eventually(() => rpc(1, "eth_getTransactionByHash", keccak256(raw)))).blockNumber, null);
   assert.deepEqual(await states(), ["pending", "pending"]);
   assert.equal(await rpc(1, "eth_getTransactionCount", address, "pending"), "0x0");
-  for (const raw of raws) assert.equal((await failure(1, "eth_sendRawTransaction", raw)).message, "already known");
+  const copies = await Promise.all(raws.map((raw) => failure(1, "eth_sendRawTransaction", raw)));
 
-  assert.deepEqual((await errors).map(({ code, data }) => [code, data]), [[6, "0x0"], [6, "0x0"]]);
+  assert.deepEqual([...(await errors), ...copies].map(({ code, data }) => [code, data]), Array(4).fill([6, "0x0"]));
   assert.deepEqual(await states(), ["unknown", "unknown"]);
 });
 

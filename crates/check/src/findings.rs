@@ -63,6 +63,8 @@ violations! {
     8 RefusedExecuted "refused-executed": "A transaction is final although every send of it was refused.",
     8 SilentlyDropped "silently-dropped": "A send was neither refused nor executed.",
     8 SlowOutcome "slow-outcome": "A send had no receipt or definite refusal within 1 s, or within 10 s near a fault.",
+    8 LeftInDoubt "left-in-doubt": "With no fault, a gateway turned a send away and could not say whether an earlier one had executed.",
+    8 SucceededTwice "succeeded-twice": "Two sends of the same bytes succeeded, and neither was marked as a resend.",
     8 CrossChainShed "cross-chain-shed": "Overload was met by refusing cross-chain transactions first.",
     8 SlowRefusal "slow-refusal": "Refusals for overload took over 100 ms, or over 2.1 s near a fault.",
     8 NoRetryTime "no-retry-time": "A refusal for overload did not say when to try again.",

@@ -26,19 +26,24 @@ pub enum RpcError {
     Refused(#[from] Refusal),
     #[error("invalid sender: invalid chain id for signer: have {signed} want {url}")]
     OtherChain { signed: u64, url: u64 },
-    /// The plain send has geth's code. The sync send has the hash and a code of its own, since callers take -32000 for a
-    /// refusal, and after code 4 viem fetches the receipt and reports a success.
+    /// geth's answer to a plain send of bytes that have executed.
     #[error("already known")]
-    AlreadyKnown(Option<TxHash>),
+    AlreadyKnown,
+    /// A sync send's. Callers take -32000 for a refusal, and viem reports geth's words as a nonce that is too low.
+    #[error("already executed: another send of these bytes ran as {0}")]
+    AlreadyExecuted(TxHash),
+    /// Code 4 would make viem fetch that other copy's receipt, and report it as this send's.
+    #[error("this send had no effect, but another of these bytes may have executed, or may yet: {cause}")]
+    NoEffect { hash: TxHash, cause: String },
     /// EIP-7966's code 4. It is never a refusal.
     #[error("the transaction was accepted but has no receipt, and may yet execute: {cause}")]
     OutcomeUnknown { hash: TxHash, cause: String },
-    /// Code 4 too, for a send that was turned away when the history was out of reach.
+    /// For a send that was turned away when the history was out of reach. It has the code of one of the last two.
     #[error(
         "the outcome is unknown: this send was not accepted ({reason}), and the gateway cannot tell now whether an earlier \
          one executed"
     )]
-    Unscreened { hash: TxHash, retry_after_ms: u32, reason: &'static str },
+    Unscreened { hash: TxHash, retry_after_ms: u32, reason: &'static str, as_no_effect: bool },
     /// EIP-7966's code 5.
     #[error("the transaction was not accepted: this gateway is stopping, or is not in touch with a builder")]
     NotReady(TxHash),
@@ -168,8 +173,9 @@ impl RpcError {
     pub fn code(&self) -> i32 {
         match self {
             Self::Reverted(_) => 3,
-            Self::OutcomeUnknown { .. } | Self::Unscreened { .. } => 4,
-            Self::AlreadyKnown(Some(_)) => -32010,
+            Self::OutcomeUnknown { .. } | Self::Unscreened { as_no_effect: false, .. } => 4,
+            Self::AlreadyExecuted(_) => -32010,
+            Self::NoEffect { .. } | Self::Unscreened { .. } => -32011,
             Self::NotReady(_) => 5,
             Self::NonceGap { .. } => 6,
             Self::Simulation(code, _) | Self::Rendered(code, _) => *code,
@@ -217,9 +223,10 @@ impl RpcError {
         }
         let data = match &self {
             Self::Reverted(output) => Some(Data::Output(output)),
-            Self::OutcomeUnknown { hash, .. } | Self::NotReady(hash) | Self::AlreadyKnown(Some(hash)) => {
-                Some(Data::Hash(hash))
-            }
+            Self::OutcomeUnknown { hash, .. }
+            | Self::NotReady(hash)
+            | Self::NoEffect { hash, .. }
+            | Self::AlreadyExecuted(hash) => Some(Data::Hash(hash)),
             Self::RemovalsUnknown { from, cursor }
             | Self::AmbiguousCursor { from, cursor }
             | Self::UnknownStart { from, cursor } => {
@@ -229,7 +236,7 @@ impl RpcError {
             &Self::Refused(Refusal::Overloaded { retry_after_ms, reason }) => {
                 Some(Data::Retry { hash: None, retry_after_ms, reason: reason.name() })
             }
-            &Self::Unscreened { hash, retry_after_ms, reason } => {
+            &Self::Unscreened { hash, retry_after_ms, reason, .. } => {
                 Some(Data::Retry { hash: Some(hash), retry_after_ms, reason })
             }
             Self::Refused(Refusal::Expired) => Some(Data::Reason { reason: "expired" }),

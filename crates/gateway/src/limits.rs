@@ -62,10 +62,8 @@ pub const FOLLOWER_LAG: Duration = Duration::from_secs(1);
 pub const SCREEN_TIME: Duration = Duration::from_secs(1);
 /// How much of that may go on reaching the log's committed position. Most such refusals are promised in 100 ms.
 pub const SCREEN_LAG: Duration = Duration::from_millis(40);
-/// How long a sync send that names no timeout waits for another copy's outcome. viem gives up after 5 s, or three blocks.
-pub const RIVAL_WAIT: Duration = Duration::from_secs(8);
-/// Requests that may wait for one transaction.
-pub const WAITERS_PER_TRANSACTION: usize = 64;
+/// So many of the requests that wait for one transaction are handed its receipt. The rest look it up.
+pub const RECEIPT_COPIES: usize = 64;
 /// How long a send waits for its outcome, unless it names a timeout.
 pub const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 /// What the gateway's own overload refusals ask clients to wait.

@@ -102,7 +102,8 @@ pub fn outrun_by_resends(items: impl IntoIterator<Item = Item>) -> Vec<Sent> {
             Item::Answer(Answer { id, at, outcome: outcome @ Outcome::Refused(_), .. }) => {
                 refusals.extend(outcome.says_nonce_is_used().then_some((id, at)))
             }
-            Item::Resend(Resend { id, asked, outcome: Outcome::Receipt(_), .. }) => {
+            Item::Resend(Resend { id, asked, outcome: Outcome::Receipt(_), .. })
+            | Item::Copy(Resend { id, asked, outcome: Outcome::Receipt(_), .. }) => {
                 resends.push((id, asked.start))
             }
             _ => {}

@@ -28,7 +28,7 @@ pub fn show_sends(history: &Path, example: &str) -> Result<(), HistoryError> {
         let is_named = match &item {
             Item::Sent(sent) => example.contains(&sent.hash.to_string()) && named.insert(sent.id),
             Item::Answer(answer) => named.contains(&answer.id),
-            Item::Resend(resend) => named.contains(&resend.id),
+            Item::Resend(resend) | Item::Copy(resend) => named.contains(&resend.id),
             _ => false,
         };
         if is_named {

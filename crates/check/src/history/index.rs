@@ -111,6 +111,8 @@ pub struct History {
     pub statuses: Vec<(usize, StatusPoll)>,
     pub probes: Vec<(usize, ProbeRead)>,
     pub resends: Vec<(usize, Resend)>,
+    /// Those of them that went without `resend`.
+    pub copies: Vec<(usize, Resend)>,
     /// The ids of the sends of [`Class::Probe`].
     pub probe_ids: Vec<(usize, SendId)>,
     /// When each send's client heard of a refusal, in order, even if an earlier attempt in doubt kept it from relying on that.
@@ -184,7 +186,9 @@ impl Loader<'_> {
             Item::Read(read) => self.history.reads.push(read),
             Item::Fault(fault) => self.history.faults.push(fault),
             Item::End { .. } => ended = true,
-            item @ (Item::Status(_) | Item::Probe(_) | Item::Resend(_)) => about_sends.push(item),
+            item @ (Item::Status(_) | Item::Probe(_) | Item::Resend(_) | Item::Copy(_)) => {
+                about_sends.push(item)
+            }
             Item::Reader(ReaderNote::Followed(followed)) => self.history.followed.push(followed),
             Item::Heavy(_) | Item::Redone { .. } | Item::Reader(_) => {}
         })?;
@@ -196,10 +200,13 @@ impl Loader<'_> {
             Ok::<_, Error>(attempts[places.get(id).ok_or(Error::UnknownSend(id))?].send as usize)
         };
         for item in about_sends {
+            if let Item::Copy(copy) = &item {
+                self.history.copies.push((send(copy.id)?, copy.clone()));
+            }
             match item {
                 Item::Status(status) => self.history.statuses.push((send(status.id)?, status)),
                 Item::Probe(probe) => self.history.probes.push((send(probe.id)?, probe)),
-                Item::Resend(resend) => {
+                Item::Resend(resend) | Item::Copy(resend) => {
                     let index = send(resend.id)?;
                     let unrefused = &mut self.history.sends[index].unrefused;
                     *unrefused =
@@ -462,6 +469,7 @@ fn widen(mut item: Item, error: Micros) -> Item {
         | Item::Finality(Finality { asked: Asked { start, end, .. }, .. })
         | Item::Status(StatusPoll { asked: Asked { start, end, .. }, .. })
         | Item::Resend(Resend { asked: Asked { start, end, .. }, .. })
+        | Item::Copy(Resend { asked: Asked { start, end, .. }, .. })
         | Item::Read(StateRead { asked: Asked { start, end, .. }, .. })
         | Item::Probe(ProbeRead { asked: Asked { start, end, .. }, .. })
         | Item::Fault(FaultNote { start, applied: end, .. }) => {

@@ -5,8 +5,11 @@ use super::{
     index::{Attempt, Send},
 };
 use crate::findings::{Coverage, OUTCOME_RULE, Rigour, report};
-use flotilla_load::history::{Class, InDoubt, Micros, NEVER, RETRY_DELAY, Wait};
+use flotilla_load::history::{
+    Class, InDoubt, Micros, NEVER, Outcome, RETRY_DELAY, Resend, TxState, UNSCREENED, Wait,
+};
 use rayon::prelude::*;
+use std::{collections::HashMap, ops::Range};
 
 const LIMIT: Micros = SECOND;
 const LIMIT_NEAR_A_FAULT: Micros = 10 * SECOND;
@@ -14,7 +17,7 @@ const LIMIT_NEAR_A_FAULT: Micros = 10 * SECOND;
 pub fn check(case: Case<'_>) {
     let Case { history, tally, .. } = case;
     let gaps_closed = Wait::gaps_closed(&history.attempts, |attempt| &attempt.wait);
-    let rigours = gaps_closed.into_par_iter().enumerate().map(|(place, closed)| judge(case, place, closed));
+    let rigours = gaps_closed.par_iter().enumerate().map(|(place, closed)| judge(case, place, *closed));
     tally.judged(OUTCOME_RULE, rigours.map(|rigour| Coverage::of(rigour, 1)).sum());
     let in_doubt = history.in_doubt.keys().filter(|place| excused_doubt(case, **place).is_some()).count();
     if in_doubt > 0 {
@@ -22,22 +25,39 @@ pub fn check(case: Case<'_>) {
             "a definite outcome for {in_doubt} sends in doubt, of which a fault lost an attempt"
         ));
     }
-    history.unscreened.iter().for_each(|(place, at)| judge_unscreened(case, *place, *at));
+    for (place, at) in &history.unscreened {
+        let Attempt { send, wait, .. } = &history.attempts[*place];
+        judge_unscreened(case, &history.sends[*send as usize], wait.sent..*at);
+    }
+    for (send, Resend { asked, outcome, .. }) in &history.resends {
+        if matches!(outcome, Outcome::Unknown(cause) if cause.ends_with(UNSCREENED)) {
+            judge_unscreened(case, &history.sends[*send], asked.start..asked.end);
+        }
+    }
+    time_second_copies(case, &gaps_closed);
 }
 
 /// Only a fault keeps a gateway from knowing whether a send that it turns away has executed before.
-fn judge_unscreened(Case { history, conditions, tally, .. }: Case<'_>, place: usize, at: Micros) {
-    let Attempt { send, wait, .. } = &history.attempts[place];
-    if !conditions.is_disturbed(&(wait.sent..at + 1)) {
-        let (hash, waited) = (history.sends[*send as usize].hash, at.saturating_sub(wait.sent));
-        report!(
-            tally,
-            SlowOutcome,
-            "{hash}, sent at {} ms, waited {} ms of {} allowed, and was left in doubt with no fault",
-            wait.sent / 1000,
-            waited / 1000,
-            LIMIT / 1000
-        );
+fn judge_unscreened(Case { conditions, tally, .. }: Case<'_>, send: &Send, asked: Range<Micros>) {
+    if !conditions.is_disturbed(&(asked.start..asked.end + 1)) {
+        report!(tally, LeftInDoubt, "{}, sent at {} ms", send.hash, asked.start / 1000);
+    }
+}
+
+/// A copy that joined a pending send is due its answer once that send has had its own.
+///
+/// It may have come just after that, and so have waited by itself for an earlier nonce.
+fn time_second_copies(case: Case<'_>, gaps_closed: &[Micros]) {
+    let joined = || case.history.copies.iter().filter(|(_, copy)| copy.known_as == TxState::Pending);
+    let mut last_outcomes = HashMap::<_, Micros>::from_iter(joined().map(|(send, _)| (*send, 0)));
+    for (Attempt { send, wait, .. }, gap_closed) in case.history.attempts.iter().zip(gaps_closed) {
+        last_outcomes
+            .entry(*send as usize)
+            .and_modify(|last| *last = wait.outcome.max(*gap_closed).max(*last));
+    }
+    for (send, Resend { asked, .. }) in joined() {
+        let wait = Timed { sent: asked.start, outcome: asked.end, answered: true };
+        time(case, &case.history.sends[*send], wait, last_outcomes[send]);
     }
 }
 

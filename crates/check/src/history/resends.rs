@@ -3,11 +3,10 @@
 use super::{Case, SECOND, conditions::AFTERMATH, index::History, reorgs::Forks};
 use crate::findings::report;
 use flotilla_load::history::{Asked, Micros, Outcome, Resend, TxState};
+use std::collections::HashSet;
 
-/// A refusal that was given before a resend came may reach its own client this long after the resend left.
+/// A refusal that a resend shared, or that came before it, may reach its own client this long after the resend's answer.
 const IN_FLIGHT: Micros = SECOND / 10;
-/// Two answers that arrive this close together come from one decision.
-const TOGETHER: Micros = SECOND / 50;
 /// In histories from 0.3.0 a send could be refused after its hash, which its client heard up to this much later.
 const LEGACY_POLL_DELAY: Micros = SECOND;
 
@@ -18,7 +17,7 @@ pub fn check(case: Case<'_>, forks: &Forks) {
         let (hash, gateway, fate) = (send.hash, asked.gateway, case.fate(send));
         // One that is not final may have been refused or dropped between the two requests.
         let is_pending = *known_as == TxState::Pending;
-        let was_refused = is_pending && was_refused_before(history, *index as u32, asked);
+        let was_refused = is_pending && was_refused_too(history, *index as u32, asked);
         let stayed = *known_as == TxState::Final
             || (fate.is_some() && !was_refused && !send.told_dropped && !ledger.dropped.contains_key(&hash));
         match outcome {
@@ -55,19 +54,33 @@ pub fn check(case: Case<'_>, forks: &Forks) {
         }
     }
     tally.compared("resends", history.resends.len());
+    count_successes(case);
+    tally.compared("copies without `resend`", history.copies.len());
 }
 
-/// Whether the copy that the gateway had shown as pending may have been refused before the resend came. A resend that
-/// waited, and then got the same refusal as the first send, had found the transaction pending.
-fn was_refused_before(history: &History, send: u32, resend: &Asked) -> bool {
-    let heard_by = (resend.start + IN_FLIGHT).max(resend.end + TOGETHER);
-    let given_before = (resend.start + IN_FLIGHT).max(resend.end.saturating_sub(TOGETHER));
+/// The generator marks a send as a resend only after a setback, so any other's receipt was a success.
+fn count_successes(Case { history, tally, .. }: Case<'_>) {
+    let mut succeeded = HashSet::new();
+    for (index, _) in history.copies.iter().filter(|(_, copy)| matches!(copy.outcome, Outcome::Receipt(_))) {
+        let send = &history.sends[*index];
+        let was_resent =
+            history.setbacks.iter().any(|it| history.attempts[it.attempt].send as usize == *index);
+        let is_second = !succeeded.insert(index) || (send.receipted().is_some() && !was_resent);
+        if is_second && !send.told_dropped {
+            report!(tally, SucceededTwice, "{}", send.hash);
+        }
+    }
+}
+
+/// Whether the copy that the gateway had shown as pending may have been refused, before the resend or together with it.
+fn was_refused_too(history: &History, send: u32, resend: &Asked) -> bool {
+    let heard_by = resend.end + IN_FLIGHT;
     let of_send = &history.refusals[history.refusals.partition_point(|(refused, ..)| *refused < send)..];
     let heard = |by| of_send.iter().take_while(move |(refused, at, _)| *refused == send && *at <= by);
     let shown = last_shown(history, send as usize, resend);
     let is_polled = history.hashed.contains(&(send, resend.gateway));
     let own_heard_by = heard_by + if is_polled { LEGACY_POLL_DELAY } else { 0 };
-    heard(heard_by).last().is_some_and(|(_, at, _)| *at <= given_before)
+    heard(heard_by).next().is_some()
         && (heard(own_heard_by).any(|&(_, at, gateway)| gateway == resend.gateway && shown <= at)
             || history.unheard.contains(&(send, resend.gateway)))
 }

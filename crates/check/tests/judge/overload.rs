@@ -188,7 +188,7 @@ fn a_refusal_that_does_not_say_when_to_retry() {
 
 #[test]
 fn a_refusal_leaves_earlier_sends_in_doubt_only_near_a_fault() {
-    for (is_near_a_fault, expected) in [(true, &[][..]), (false, &[SlowOutcome])] {
+    for (is_near_a_fault, expected) in [(true, &[][..]), (false, &[LeftInDoubt])] {
         let mut run = run_of(&[&[(Other, 5, 0)]]);
         if is_near_a_fault {
             run.kill("log_follower", SECOND);

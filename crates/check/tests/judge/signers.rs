@@ -219,30 +219,80 @@ fn a_pending_copy_may_be_refused_unheard_only_by_a_gateway_that_a_fault_took_its
 }
 
 #[test]
-fn a_resend_that_shared_a_pending_transactions_refusal_is_not_excused_by_any() {
+fn a_resend_shares_a_pending_transactions_refusal_and_is_never_refused_before_it() {
     let refusals = [Outcome::Refused(OVERLOADED.into()), Outcome::Unknown(OVERLOADED.into())];
     for (refusal, is_shared) in refusals.iter().flat_map(|refusal| [(refusal, false), (refusal, true)]) {
         let mut run = Run::new();
         let (first, transaction) = run.send(0, Cross);
         let [earlier, id] = [(); 2].map(|()| run.note_send(&transaction, Cross));
         run.answer(earlier, refusal.clone());
-        let mut asked = run.asked();
-        let wait = |run: &mut Run| (0..300).for_each(|_| _ = run.tick());
-        if is_shared {
-            wait(&mut run);
+        run.status(id, TxState::Pending, None);
+        resend(&mut run, id, TxState::Pending, Outcome::Refused(OVERLOADED.into()));
+        if !is_shared {
+            run.now += SECOND / 5;
         }
         run.answer(id, refusal.clone());
-        if !is_shared {
-            wait(&mut run);
-        }
-        asked.end = run.tick();
-        let outcome = Outcome::Refused(OVERLOADED.into());
-        run.items.push(Item::Resend(Resend { asked, id, known_as: TxState::Pending, outcome }));
         let receipt = run.execute(&transaction);
         for attempt in [first, earlier, id] {
             run.answer(attempt, receipt.clone());
         }
-        assert_finds(&run.judge(), if is_shared { &[KnownRefused] } else { &[] });
+        assert_finds(&run.judge(), if is_shared { &[] } else { &[KnownRefused] });
+    }
+}
+
+#[test]
+fn a_copy_without_resend_succeeds_only_in_place_of_the_first_send() {
+    for (was_lost, copies, expected) in
+        [(false, 1, &[SucceededTwice][..]), (true, 1, &[]), (true, 2, &[SucceededTwice])]
+    {
+        let mut run = Run::new();
+        let (id, transaction) = run.send(0, Cross);
+        was_lost.then(|| run.answer(id, Outcome::Unknown("timeout".into())));
+        let outcome = run.execute(&transaction);
+        for _ in 0..copies {
+            let asked = run.asked();
+            run.items.push(Item::Copy(Resend {
+                asked,
+                id,
+                known_as: TxState::Executed,
+                outcome: outcome.clone(),
+            }));
+        }
+        run.answer(id, outcome);
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
+fn a_second_copy_is_not_held_after_the_first_has_its_outcome() {
+    for (wait, expected) in [(SECOND / 2, &[][..]), (3 * SECOND, &[SlowOutcome])] {
+        let mut run = Run::new();
+        let (id, transaction) = run.send(0, Cross);
+        let mut asked = run.asked();
+        let receipt = run.execute(&transaction);
+        run.answer(id, receipt);
+        asked.end += wait;
+        run.items.push(Item::Copy(Resend {
+            asked,
+            id,
+            known_as: TxState::Pending,
+            outcome: Outcome::Unknown("timeout".into()),
+        }));
+        assert_finds(&run.judge(), expected);
+    }
+}
+
+#[test]
+fn a_sampled_resend_is_left_in_doubt_only_near_a_fault() {
+    for (is_near_a_fault, expected) in [(true, &[][..]), (false, &[LeftInDoubt])] {
+        let mut run = Run::new();
+        is_near_a_fault.then(|| run.kill("log_follower", SECOND));
+        let (id, transaction) = run.send(0, Cross);
+        let receipt = run.execute(&transaction);
+        run.answer(id, receipt);
+        let cause = format!("{OVERLOADED} {}", flotilla_load::history::UNSCREENED);
+        resend(&mut run, id, TxState::Executed, Outcome::Unknown(cause));
+        assert_finds(&run.judge(), expected);
     }
 }
 

@@ -233,7 +233,7 @@ fn a_gateway_that_takes_nothing_does_not_refuse_what_it_gave_a_receipt_long_ago(
     };
     let mut nonces = 0..;
     until("the gateway is out of touch", || (code(&payment(1, nonces.next()?, 2, 1)) == 5).then_some(()));
-    assert_eq!(code(&old), 4);
+    assert_eq!(code(&old), -32011);
 }
 
 #[test]
@@ -251,7 +251,7 @@ fn a_gateway_with_no_builder_gives_the_receipt_of_an_old_transaction_that_it_has
 }
 
 #[test]
-fn a_refusal_is_definite_after_a_takeover_except_for_a_resend_that_found_the_transaction_pending() {
+fn a_refusal_is_definite_after_a_takeover_also_for_a_copy_that_found_the_transaction_pending() {
     let cluster = Cluster::up(&["--chains", "8"]);
     let (gateway, signed) = (cluster.gateway(0), payment(0, 0, 1, 1));
     // No builder can read the sender's account.
@@ -277,7 +277,7 @@ fn a_refusal_is_definite_after_a_takeover_except_for_a_resend_that_found_the_tra
         builder.kill();
         [first, second].map(|send| send.join().unwrap())
     });
-    assert_eq!(codes, [-32005, 4]);
+    assert_eq!(codes, [-32005; 2]);
     assert_eq!(code(), -32005);
 }
 

@@ -333,11 +333,11 @@ impl Gateway {
         self.send_within(signed, Some(1_000)).ok()
     }
 
-    /// Sends it as any client does, and asks for the receipt if an earlier copy has executed.
+    /// Sends it as any client does, and asks for the receipt if an earlier copy has executed, or may have.
     fn send_within(&self, signed: &Signed, ms: Option<u32>) -> Result<Value, RpcFailure> {
         let send = |params| self.0.call(Some(signed.home), "eth_sendRawTransactionSync", params);
         match send(json!([signed.raw, ms])) {
-            Err(RpcFailure::Answered(error)) if error.message == "already known" => {
+            Err(RpcFailure::Answered(error)) if matches!(error.code, -32010 | -32011) => {
                 send(json!([signed.raw, ms, {"resend": true}]))
             }
             answer => answer,

@@ -13,23 +13,26 @@ use serde_json::{Value, json};
 use std::time::Duration;
 
 #[test]
-fn a_resend_that_joins_a_pending_send_does_not_share_its_refusal_for_load() {
+fn a_copy_that_joins_a_pending_send_shares_its_refusal_for_load() {
     let cluster = Cluster::up(&[]);
     // No builder can read the sender's account now.
     cluster.nodes().iter().filter(|node| node.role == "chain").for_each(Node::kill);
     let (url, signed) = (cluster.url(0), payment(0, 0, 1, 1));
-    let send = || {
+    let send = |resend: bool| {
         let http = Http::new(&url, Duration::from_secs(60));
-        match http.call::<Value>(Some(SWAP_ON), "eth_sendRawTransactionSync", json!([signed.raw])) {
-            Err(RpcFailure::Answered(error)) => (error.code, error.message.contains("already pending")),
+        match http.call::<Value>(Some(SWAP_ON), SYNC, json!([signed.raw, null, {"resend": resend}])) {
+            Err(RpcFailure::Answered(error)) => (error.code, error.data["reason"].clone()),
             other => panic!("{other:?}"),
         }
     };
-    until("one of two sends joins the other", || {
-        let mut errors =
-            std::thread::scope(|threads| [send; 2].map(|it| threads.spawn(it)).map(|it| it.join().unwrap()));
-        errors.sort_unstable();
-        (errors == [(-32005, false), (4, true)]).then_some(())
+    // That refusal takes long enough for the others to join.
+    until("all are refused for the shard", || {
+        let errors = std::thread::scope(|threads| {
+            [false, false, true]
+                .map(|resend| threads.spawn(move || send(resend)))
+                .map(|it| it.join().unwrap())
+        });
+        errors.iter().all(|error| *error == (-32005, json!("shard_unavailable"))).then_some(())
     });
 }
 

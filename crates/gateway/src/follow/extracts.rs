@@ -20,12 +20,12 @@ pub async fn apply_all(mut events: Events, mirror: Arc<Mirror>, sender: Arc<Send
         match event {
             Event::Origins(origins) => of_next = Some(origins),
             Event::Extract(extract) => {
-                sender.note_passed(extract.executed.iter().copied());
-                let slot = extract.header.position.slot;
+                let (slot, executed) = (extract.header.position.slot, extract.executed.clone());
                 let receipts = mirror
                     .pass(Arc::unwrap_or_clone(extract))
                     .map_err(|cause| Error::Frame { slot, cause })?;
                 sender.give(receipts.into_iter().map(Into::into).collect(), &origins.unwrap_or_default());
+                sender.note_passed(executed);
             }
             event => {
                 event.check_rules()?;
@@ -48,7 +48,7 @@ pub async fn apply_all(mut events: Events, mirror: Arc<Mirror>, sender: Arc<Send
 }
 
 fn note_competing(redo: &Redo, sender: &Sender) {
-    sender.note_passed(competing(redo).filter_map(|(hash, _)| hash.first_chunk().copied()));
+    competing(redo).for_each(|(hash, _)| sender.note_competing(&hash));
 }
 
 /// For a redo that began before the gateway followed the log.

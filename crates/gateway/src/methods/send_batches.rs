@@ -8,7 +8,7 @@ use super::{
     receipts::SHORT_BYTES,
     send_form::{Id, SendReader},
     sends::{Asked, Wishes, timed_out},
-    verdict::{Failure, Known, Method, verdict},
+    verdict::{Failure, Known, success, verdict},
 };
 use crate::{
     block::Placed,
@@ -17,7 +17,7 @@ use crate::{
     message::{error_reply, receipt_reply, reply_to},
     mirror::Seen,
     render::Json,
-    send::{self, Inbox, Outcome, Pass, Target, Terms, Waiter},
+    send::{self, Heir, Inbox, Method, Outcome, Pass, Target, Terms, Waiter},
 };
 use alloy_primitives::{Bytes, TxHash};
 use flotilla_protocol::{KeccakBatch, Refusal};
@@ -77,7 +77,7 @@ type Gathered = (Request, Bytes, Wishes);
 struct Awaited {
     request: Request,
     asked: Asked,
-    is_repeat: bool,
+    heir: Option<Heir>,
     answering: Arc<()>,
 }
 
@@ -147,9 +147,12 @@ impl<'a> SendBatches<'a> {
             self.admit(&mut gathered, &hashes, read_at, &mut shed);
             self.is_refused = shed.len() > shed_before;
         }
-        if !shed.is_empty() {
-            let api = &self.client.api;
-            let seen = api.sender().screen(shed.iter().map(|it| (it.asked.home, it.asked.hash)).collect());
+        let resends = Vec::from_iter(shed.extract_if(.., |it| it.asked.method == Method::Resend));
+        for (shed, are_resends) in
+            [(shed, false), (resends, true)].into_iter().filter(|(shed, _)| !shed.is_empty())
+        {
+            let hashes = shed.iter().map(|it| (it.asked.home, it.asked.hash)).collect();
+            let seen = self.client.api.sender().screen(hashes, are_resends);
             self.screens.push(unconstrained(seen.map(|seen| (shed, seen))).boxed());
         }
     }
@@ -200,9 +203,9 @@ impl<'a> SendBatches<'a> {
         let taken = api.sender().send_all(sends, read_at.into_std());
         for ((number, request, asked), taken) in requests.into_iter().zip(taken) {
             match taken.map_err(Failure::Refused) {
-                Ok(is_repeat) => {
+                Ok(heir) => {
                     self.awaited
-                        .insert(number, Awaited { request, asked, is_repeat, answering: answering.clone() });
+                        .insert(number, Awaited { request, asked, heir, answering: answering.clone() });
                     self.timer.get_or_insert_with(|| Box::pin(sleep_until(read_at + limits::SEND_TIMEOUT)));
                 }
                 Err(failure) => match (failure.needs_only_screen(api.known(&asked.hash)), failure) {
@@ -274,10 +277,10 @@ impl<'a> SendBatches<'a> {
         self.answered.shrink_to(KEPT.max(self.awaited.len()));
     }
 
-    fn conclude(&mut self, Awaited { request, asked, is_repeat, answering }: Awaited, outcome: Outcome) {
+    fn conclude(&mut self, Awaited { request, asked, heir, answering }: Awaited, outcome: Outcome) {
         let Client { api, connection, .. } = self.client;
         if let Outcome::Executed(entry, origin) = &outcome
-            && (*origin == send::Origin::Here || asked.method == Method::Resend)
+            && success(asked.method, asked.hash, *origin).is_ok()
             && entry.view().bytes() <= SHORT_BYTES
             && api.mirror.fence.has_lease()
             && let Some(pass) = api.mirror.fence.pass(entry.block(), asked.fence)
@@ -290,11 +293,7 @@ impl<'a> SendBatches<'a> {
                 is_overloaded: false,
             });
         }
-        self.hand_on(
-            request,
-            asked,
-            api.entry_of(connection, outcome, is_repeat).inspect(|_| drop(answering)),
-        );
+        self.hand_on(request, asked, api.entry_of(connection, outcome, heir).inspect(|_| drop(answering)));
     }
 
     /// Neighbours nearly always have the same refusal, which is rendered once.
@@ -317,7 +316,8 @@ impl<'a> SendBatches<'a> {
         for alike in refused.chunk_by(|a, b| a.refusal == b.refusal) {
             let Shed { asked, refusal, .. } = &alike[0];
             let error =
-                verdict(asked.method, asked.hash, Failure::Screened(refusal.clone().into()), Known::Nothing);
+                verdict(asked.method, asked.hash, Failure::Screened(refusal.clone().into()), Known::Nothing)
+                    .error;
             api.count_errors(&error, alike.len() as u64);
             let error = error.into_json();
             self.answered.extend(alike.iter().map(|Shed { request, .. }| Answered {

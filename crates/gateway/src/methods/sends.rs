@@ -3,12 +3,12 @@
 //! Neither succeeds before the log has committed the transaction, so a gateway's memory holds no promise to a client.
 //!
 //! A wallet with a stale nonce signs two equal payments as the same bytes, and takes each success for a payment. So at
-//! most one copy succeeds, unless it says that it is a resend.
+//! most one [copy](crate::send::copies) succeeds, unless it says that it is a resend.
 
 use super::{
     Api, Client, Reply,
     receipts::look_up,
-    verdict::{Failure, Known, Method, verdict},
+    verdict::{Failure, Known, Verdict, success, verdict},
 };
 use crate::{
     block::Placed,
@@ -18,16 +18,22 @@ use crate::{
     message::{Call, Params, only_bytes},
     mirror::Seen,
     render::Json,
-    send::{Origin, Outcome, Pass, Sender, Sent, Shed, Terms},
+    send::{Heir, Method, Origin, Outcome, Pass, Sender, Sent, Shed, Terms},
 };
 use alloy_primitives::{Address, Bytes, TxHash, U64, keccak256};
 use flotilla_protocol::{Branch, Chain, Refusal, Transaction};
-use futures::{FutureExt, TryFutureExt, future::ready};
+use futures::{
+    FutureExt, TryFutureExt,
+    future::{BoxFuture, ready},
+};
 use serde::Deserialize;
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
-const RIVAL_CHECK: Duration = Duration::from_millis(100);
+/// Unless it names a timeout, viem's sync send gives up after this long or so many blocks, whichever is more.
+const VIEM_PATIENCE: (Duration, u32) = (Duration::from_secs(5), 3);
+/// viem's timers are not exact.
+const VIEM_SLACK: Duration = Duration::from_millis(100);
 
 #[derive(Default, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
@@ -75,13 +81,17 @@ impl Wishes {
 }
 
 impl Client {
-    /// The answer to a send that is given up at any point.
-    pub fn unanswered(call: &Call, cause: &str) -> RpcError {
-        let raw =
-            Params::parse(call.params.map(|params| params.get())).and_then(|it| it.required::<Bytes>(0));
-        let unknown =
-            |raw| verdict(Method::Sync, keccak256(raw), Failure::Unknown(cause.into()), Known::Nothing);
-        raw.map_or_else(|invalid| invalid, unknown)
+    pub fn is_resend(call: &Call) -> bool {
+        Wishes::parse(call.params.map(|params| params.get())).is_ok_and(|(_, it)| it.method == Method::Resend)
+    }
+
+    /// The answer to a send that was never begun, or whose receipt is left out.
+    pub fn unanswered(call: &Call, origin: Origin, cause: &str) -> RpcError {
+        let in_doubt = |(raw, wishes): (Bytes, Wishes)| {
+            let method = if call.method == "eth_sendRawTransaction" { Method::Plain } else { wishes.method };
+            verdict(method, keccak256(raw), Failure::Doubt(origin, cause.into()), Known::Nothing).error
+        };
+        Wishes::parse(call.params.map(|params| params.get())).map_or_else(|invalid| invalid, in_doubt)
     }
 }
 
@@ -119,37 +129,28 @@ impl Api {
         Asked { method, timeout, home, hash, at, fence }: Asked,
         entry: Entry,
     ) -> impl Future<Output = Result<(Json, Pass), RpcError>> + use<'a, Entry> {
-        let (wait, rival_until) =
-            (timeout.unwrap_or(limits::SEND_TIMEOUT), at + timeout.unwrap_or(limits::RIVAL_WAIT));
+        let wait = timeout.unwrap_or(limits::SEND_TIMEOUT);
         let fail = move |failure| self.fail(method, hash, failure);
-        let entry = entry.or_else(move |failure| {
-            let is_void = method == Method::Sync && failure.is_void();
-            self.judge(connection, method, home, hash, failure).or_else(move |error| match error {
-                RpcError::OutcomeUnknown { .. } if is_void => {
-                    Box::pin(self.await_rival(hash, error, rival_until)).map(Err).left_future()
-                }
-                error => ready(Err(error)).right_future(),
-            })
-        });
+        let entry = entry.or_else(move |failure| self.judge(connection, method, home, hash, failure));
         let entry = timeout_at(at + wait, entry).unwrap_or_else(move |_| Err(fail(timed_out(wait))));
-        let entry = entry.map(move |found| match (method, found?) {
-            (Method::Resend, (entry, _)) | (_, (entry, Origin::Here)) => Ok(entry),
-            (_, (_, Origin::Elsewhere)) => Err(RpcError::AlreadyKnown(Some(hash))),
-            (_, (_, Origin::Unknown)) => Err(fail(Failure::OriginUnknown)),
+        let entry = entry.map(move |found| {
+            let (entry, origin) = found?;
+            success(method, hash, origin).map(|()| (entry, origin))
         });
-        entry.and_then(move |entry| self.standing_receipt(connection, entry, fence).map_err(fail))
+        let receipt = entry.and_then(move |(entry, origin)| {
+            self.standing_receipt(connection, entry, fence)
+                .map_err(move |cause| fail(Failure::Doubt(origin, cause)))
+        });
+        receipt.or_else(move |Verdict { error, is_held }| match is_held {
+            true => Box::pin(sleep_until(at + self.patience(timeout))).map(|()| Err(error)).left_future(),
+            false => ready(Err(error)).right_future(),
+        })
     }
 
-    /// viem answers an early code 4 by fetching the receipt, and would take another copy's for its own. So doubt about
-    /// that copy is told only when the caller's time is up.
-    async fn await_rival(&self, hash: TxHash, doubt: RpcError, until: Instant) -> RpcError {
-        while self.known(&hash) != Known::Executed {
-            if Instant::now() >= until || self.sender().is_draining() {
-                return doubt;
-            }
-            sleep(RIVAL_CHECK).await;
-        }
-        RpcError::AlreadyKnown(Some(hash))
+    /// How long a sync send's caller waits.
+    fn patience(&self, timeout: Option<Duration>) -> Duration {
+        let (least, blocks) = VIEM_PATIENCE;
+        timeout.unwrap_or(least.max(blocks * Duration::from_millis(self.mirror.params.slot_ms)) + VIEM_SLACK)
     }
 
     /// The receipt, unless a reorg that revoked it has been announced since the [fence](crate::send::Fence) was at `level`.
@@ -158,13 +159,13 @@ impl Api {
         connection: &Connection,
         mut entry: Placed,
         mut level: Branch,
-    ) -> Result<(Json, Pass), Failure> {
+    ) -> Result<(Json, Pass), String> {
         let fence = &self.mirror.fence;
         loop {
             let (block, hash) = (*entry.block(), entry.hash());
-            let receipt = self.render_receipt(connection, entry).await.map_err(not_found_out)?;
+            let receipt = self.render_receipt(connection, entry).await.map_err(|error| error.to_string())?;
             if !fence.has_lease() && !Box::pin(fence.await_lease()).await {
-                return Err(Failure::Unknown("the log has not said lately that its receipt stands".into()));
+                return Err("the log has not said lately that its receipt stands".into());
             }
             if let Some(pass) = fence.pass(&block, level) {
                 return Ok((receipt, pass));
@@ -173,7 +174,7 @@ impl Api {
             level = fence.level();
             let (sender, chain) = (self.sender().clone(), block.chain);
             let search = look_up(connection, async move { sender.find_redone(chain, hash).await }, bytes_of);
-            entry = Box::pin(search).await.map_err(not_found_out)?.ok_or_else(revoked)?;
+            entry = unless_revoked(Box::pin(search).await)?;
         }
     }
 
@@ -185,7 +186,7 @@ impl Api {
         home: Chain,
         hash: TxHash,
         failure: Failure,
-    ) -> impl Future<Output = Result<(Placed, Origin), RpcError>> + use<'a> {
+    ) -> impl Future<Output = Result<(Placed, Origin), Verdict>> + use<'a> {
         let known = self.known(&hash);
         let fail = move |failure| self.fail(method, hash, failure);
         let needs_search = failure.needs_search(known, || self.sender().reaches_history());
@@ -193,8 +194,8 @@ impl Api {
             return ready(Err(verdict(method, hash, failure, known))).left_future();
         }
         let look = async move {
-            let seen =
-                if needs_search { Seen::Perhaps } else { self.sender().screen(vec![(home, hash)]).await[0] };
+            let screen = || self.sender().screen(vec![(home, hash)], method == Method::Resend);
+            let seen = if needs_search { Seen::Perhaps } else { screen().await[0] };
             self.follow_up(connection, (home, hash), failure, seen).await.map_err(fail)
         };
         Box::pin(look).right_future()
@@ -222,34 +223,27 @@ impl Api {
         hash: TxHash,
         failure: Failure,
     ) -> Result<(Placed, Origin), Failure> {
-        let (origin, is_over_quota) = match &failure {
-            Failure::RefusedAfterGap(refusal) => (Origin::Unknown, refusal.is_over_quota()),
-            Failure::Refused(refusal) => (Origin::Elsewhere, refusal.is_over_quota()),
-            _ => unreachable!("only a refusal needs a search"),
+        let (Failure::Refused(refusal) | Failure::RefusedAfterGap(refusal)) = &failure else {
+            unreachable!("only a refusal needs a search")
         };
-        let search = self.sender().clone().find_refused(home, hash, is_over_quota);
+        let search = self.sender().clone().find_refused(home, hash, refusal.is_over_quota());
         match look_up(connection, search, bytes_of).await {
-            Ok(Some(entry)) => Ok((entry, origin)),
+            Ok(Some(entry)) => Ok((entry, failure.origin())),
             Ok(None) => Err(failure.once_absent()),
             Err(error) => Err(failure.once_unsearched(&error)),
         }
     }
 
-    async fn confirm(&self, connection: &Connection, entry: Placed) -> Result<Placed, Failure> {
+    async fn confirm(&self, connection: &Connection, entry: Placed) -> Result<Placed, String> {
         let sender = self.sender().clone();
-        let entry = look_up(connection, async move { sender.bring_up_to_date(entry).await }, bytes_of).await;
-        entry.map_err(not_found_out)?.ok_or_else(revoked)
+        unless_revoked(
+            look_up(connection, async move { sender.bring_up_to_date(entry).await }, bytes_of).await,
+        )
     }
 
-    async fn find(
-        &self,
-        connection: &Connection,
-        transaction: &Transaction,
-    ) -> Result<Option<Placed>, Failure> {
-        let (sender, home, hash) = (self.sender().clone(), transaction.home, transaction.hash);
-        look_up(connection, async move { sender.find_current(home, hash).await }, bytes_of)
-            .await
-            .map_err(|error| Failure::Rivalled(error.to_string()))
+    async fn find(&self, connection: &Connection, (home, hash): Shed) -> Result<Option<Placed>, RpcError> {
+        let sender = self.sender().clone();
+        look_up(connection, async move { sender.find_current(home, hash).await }, bytes_of).await
     }
 
     pub(super) async fn find_or_send(
@@ -258,7 +252,7 @@ impl Api {
         transaction: Transaction,
         terms: Terms,
     ) -> Result<(Placed, Origin), Failure> {
-        match self.find(connection, &transaction).await? {
+        match self.find(connection, (transaction.home, transaction.hash)).await.map_err(unsent)? {
             Some(entry) => Ok((entry, self.sender().claim(&transaction.hash))),
             None => self.send_for_entry(connection, transaction, terms)?.await,
         }
@@ -277,11 +271,11 @@ impl Api {
     fn await_entry<'a>(
         &'a self,
         connection: &'a Connection,
-        Sent { outcome, is_repeat, answering, .. }: Sent,
+        Sent { outcome, heir, answering }: Sent,
     ) -> impl Future<Output = Result<(Placed, Origin), Failure>> + use<'a> {
         let outcome = outcome.unwrap_or_else(|_| Outcome::Unknown("the gateway is stopping".into()));
         outcome
-            .then(move |outcome| self.entry_of(connection, outcome, is_repeat))
+            .then(move |outcome| self.entry_of(connection, outcome, heir))
             .inspect(move |_| drop(answering))
     }
 
@@ -289,15 +283,37 @@ impl Api {
         &'a self,
         connection: &'a Connection,
         outcome: Outcome,
-        is_repeat: bool,
+        heir: Option<Heir>,
     ) -> impl Future<Output = Result<(Placed, Origin), Failure>> + use<'a> {
         match outcome {
             Outcome::Executed(entry, origin) => ready(Ok(((*entry).into(), origin))).right_future(),
-            Outcome::ExecutedEarlier(entry, origin) => Box::pin(self.confirm(connection, (*entry).into()))
-                .map_ok(move |entry| (entry, origin))
-                .left_future(),
-            failed => ready(Err(Failure::of(failed, is_repeat).expect("it has not executed"))).right_future(),
+            Outcome::ExecutedEarlier(..)
+            | Outcome::ExecutedUnseen(..)
+            | Outcome::Refused(Refusal::Expired) => self.pursue(connection, outcome, heir).left_future(),
+            failed => ready(Err(Failure::of(failed).expect("it has not executed"))).right_future(),
         }
+    }
+
+    /// For the rare outcomes that take another step.
+    fn pursue<'a>(
+        &'a self,
+        connection: &'a Connection,
+        outcome: Outcome,
+        heir: Option<Heir>,
+    ) -> BoxFuture<'a, Result<(Placed, Origin), Failure>> {
+        Box::pin(async move {
+            let (entry, origin) = match (outcome, heir) {
+                (Outcome::ExecutedEarlier(entry, origin), _) => {
+                    (self.confirm(connection, (*entry).into()).await, origin)
+                }
+                (Outcome::ExecutedUnseen(home, hash), _) => {
+                    (unless_revoked(self.find(connection, (home, hash)).await), Origin::Elsewhere)
+                }
+                (_, Some(heir)) => return self.send_for_entry(connection, heir.0, heir.1)?.await,
+                (expired, None) => return Err(Failure::of(expired).expect("it has not executed")),
+            };
+            entry.map(|entry| (entry, origin)).map_err(|cause| Failure::Doubt(origin, cause))
+        })
     }
 
     /// Answers with the hash.
@@ -315,15 +331,13 @@ impl Api {
         let judge =
             |failure| self.judge(connection, Method::Plain, home, hash, failure).map_ok(|(_, origin)| origin);
         let origin = self.commit_if_new(connection, transaction, refusal).or_else(judge);
-        let fail = |failure| self.fail(Method::Plain, hash, failure);
-        match timeout(wait, origin).await.map_err(|_| fail(timed_out(wait)))?? {
-            Origin::Here => Ok(Json::of(&hash)),
-            Origin::Elsewhere => Err(RpcError::AlreadyKnown(None)),
-            Origin::Unknown => Err(fail(Failure::OriginUnknown)),
-        }
+        let origin = timeout(wait, origin)
+            .await
+            .unwrap_or_else(|_| Err(self.fail(Method::Plain, hash, timed_out(wait))));
+        let paid = origin.and_then(|origin| success(Method::Plain, hash, origin));
+        paid.map(|()| Json::of(&hash)).map_err(|verdict| verdict.error)
     }
 
-    /// It does not wait for a transaction that is pending here already.
     async fn commit_if_new(
         &self,
         connection: &Connection,
@@ -331,27 +345,17 @@ impl Api {
         refusal: Option<Refusal>,
     ) -> Result<Origin, Failure> {
         let (home, hash) = (transaction.home, transaction.hash);
-        if self.sender().home_of(&hash).is_some() {
-            return Ok(Origin::Elsewhere);
-        }
         if self.sender().has_likely_executed(&hash) {
             let sender = self.sender().clone();
             let search = look_up(connection, async move { sender.has_executed(home, hash).await }, |_| 0);
-            if search.await.map_err(not_found_out)? {
+            if search.await.map_err(unsent)? {
                 return Ok(Origin::Elsewhere);
             }
         }
-        let sent = self
-            .sender()
-            .send(transaction, Terms { refusal, expires_at_ms: None })
-            .map_err(Failure::Refused)?;
-        if sent.is_repeat {
-            return Ok(Origin::Elsewhere);
-        }
-        Ok(self.await_entry(connection, sent).await?.1)
+        Ok(self.send_for_entry(connection, transaction, Terms { refusal, expires_at_ms: None })?.await?.1)
     }
 
-    fn fail(&self, method: Method, hash: TxHash, failure: Failure) -> RpcError {
+    fn fail(&self, method: Method, hash: TxHash, failure: Failure) -> Verdict {
         verdict(method, hash, failure, self.known(&hash))
     }
 
@@ -388,16 +392,17 @@ fn bytes_of(entry: &Option<Placed>) -> usize {
     entry.as_ref().map_or(0, Placed::bytes)
 }
 
-fn revoked() -> Failure {
-    Failure::Unknown("a reorg revoked its receipt".into())
+fn unless_revoked(found: Result<Option<Placed>, RpcError>) -> Result<Placed, String> {
+    found.map_err(|error| error.to_string())?.ok_or_else(|| "a reorg revoked its receipt".into())
 }
 
 pub(super) fn timed_out(wait: Duration) -> Failure {
-    Failure::Unknown(format!("it was not processed within {} ms", wait.as_millis()))
+    Failure::Doubt(Origin::Unknown, format!("it was not processed within {} ms", wait.as_millis()))
 }
 
-fn not_found_out(error: RpcError) -> Failure {
-    Failure::Unknown(error.to_string())
+/// The search for an earlier copy failed, so this one went nowhere.
+fn unsent(error: RpcError) -> Failure {
+    Failure::Doubt(Origin::Elsewhere, error.to_string())
 }
 
 /// EIP-7966 has a timeout that is invalid, or over the node's maximum, replaced by the default.

@@ -2,19 +2,16 @@
 //!
 //! Whoever refuses a send looks only at that copy, and an earlier one may have executed.
 
-use crate::{error::RpcError, limits, send::Outcome};
+use crate::{
+    error::RpcError,
+    limits,
+    send::{
+        Method, Origin, Outcome,
+        copies::{Answer, answer},
+    },
+};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{Overload, Refusal};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Method {
-    /// `eth_sendRawTransaction`.
-    Plain,
-    /// `eth_sendRawTransactionSync`.
-    Sync,
-    /// The same with `resend`, which asks for the receipt whichever copy executed.
-    Resend,
-}
 
 /// What the gateway has in memory of a transaction, apart from this send of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,17 +30,26 @@ pub enum Failure {
     Refused(RpcError),
     /// Refused, but this very send may have executed in frames that the gateway skipped.
     RefusedAfterGap(RpcError),
-    /// Refused, and then not found in the whole history.
-    Absent(RpcError),
+    /// Refused, and then not found in the whole history. That says nothing of a run that a reorg has revoked.
+    Absent(RpcError, Origin),
     /// Turned away, and not found to have executed. A builder may still hold a copy that the gateway remembers.
     Screened(RpcError),
     /// Turned away, while nobody could say whether it had executed.
     Unscreened(RpcError),
-    Unknown(String),
-    /// The same, where only another copy can execute.
-    Rivalled(String),
-    /// It has executed, but the hash might be a second one, and `already known` might make its only sender pay again.
-    OriginUnknown,
+    /// Not refused, for this cause.
+    Doubt(Origin, String),
+}
+
+pub struct Verdict {
+    pub error: RpcError,
+    /// It is given only once the caller's time is up.
+    pub is_held: bool,
+}
+
+impl From<RpcError> for Verdict {
+    fn from(error: RpcError) -> Self {
+        Self { error, is_held: false }
+    }
 }
 
 /// When the history is searched for a transaction before a refusal of it stands. The last two kinds are otherwise
@@ -81,35 +87,38 @@ impl Search {
 
 impl Failure {
     /// `None` if it has executed.
-    pub fn of(outcome: Outcome, is_repeat: bool) -> Option<Self> {
-        let (refusal, refused): (_, fn(_) -> _) = match outcome {
-            Outcome::Executed(..) | Outcome::ExecutedEarlier(..) => return None,
-            Outcome::Unknown(cause) => return Some(Self::Unknown(cause)),
-            Outcome::Refused(refusal) => (refusal, Self::Refused),
-            Outcome::RefusedAfterGap(refusal) => (refusal, Self::RefusedAfterGap),
-        };
-        Some(match refusal {
-            Refusal::AwaitsRedo => Self::Rivalled(refusal.to_string()),
-            // The gateway held it when this copy came, so only the first is told that a wait ran out.
-            Refusal::Overloaded { .. } | Refusal::NonceTooHigh { .. } | Refusal::Expired if is_repeat => {
-                Self::Rivalled(format!("it was already pending, and that send was refused: {refusal}"))
+    pub fn of(outcome: Outcome) -> Option<Self> {
+        Some(match outcome {
+            Outcome::Executed(..) | Outcome::ExecutedEarlier(..) | Outcome::ExecutedUnseen(..) => {
+                return None;
             }
-            _ => refused(refusal.into()),
+            Outcome::Unknown(cause) => Self::Doubt(Origin::Unknown, cause),
+            Outcome::Refused(owed @ Refusal::AwaitsRedo) => Self::Doubt(Origin::Elsewhere, owed.to_string()),
+            Outcome::RefusedAfterGap(owed @ Refusal::AwaitsRedo) => {
+                Self::Doubt(Origin::Unknown, owed.to_string())
+            }
+            Outcome::Refused(refusal) => Self::Refused(refusal.into()),
+            Outcome::RefusedAfterGap(refusal) => Self::RefusedAfterGap(refusal.into()),
         })
     }
 
-    /// Whether this send can have no effect, whatever becomes of other copies.
-    pub fn is_void(&self) -> bool {
-        matches!(self, Self::Refused(_) | Self::Screened(_) | Self::Rivalled(_))
+    /// Whose copy it is, if the transaction turns out to have run.
+    pub fn origin(&self) -> Origin {
+        match self {
+            Self::Refused(_) | Self::Screened(_) | Self::Unscreened(_) => Origin::Elsewhere,
+            Self::RefusedAfterGap(_) => Origin::Unknown,
+            Self::Absent(_, origin) | Self::Doubt(origin, _) => *origin,
+        }
     }
 
     /// What is left of it once a search has found nothing.
     pub fn once_absent(self) -> Self {
+        let origin = self.origin();
         match self {
             Self::Refused(refusal) if Search::before(&refusal) == Search::IfRemembered => {
                 Self::Screened(refusal)
             }
-            Self::Refused(refusal) | Self::RefusedAfterGap(refusal) => Self::Absent(refusal),
+            Self::Refused(refusal) | Self::RefusedAfterGap(refusal) => Self::Absent(refusal, origin),
             _ => self,
         }
     }
@@ -120,8 +129,7 @@ impl Failure {
             Self::Refused(refusal) if Search::before(&refusal) == Search::IfInReach => {
                 Self::Unscreened(refusal)
             }
-            Self::Refused(_) => Self::Rivalled(format!("the history is {error}")),
-            _ => Self::Unknown(format!("the history is {error}")),
+            _ => Self::Doubt(self.origin(), format!("the history is {error}")),
         }
     }
 
@@ -153,16 +161,26 @@ impl Failure {
     }
 }
 
-pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> RpcError {
-    let unknown = |cause: &str| RpcError::OutcomeUnknown { hash, cause: cause.into() };
+/// For a transaction whose receipt stands.
+pub fn success(method: Method, hash: TxHash, origin: Origin) -> Result<(), Verdict> {
+    match answer(method, origin, true) {
+        Answer::Success => Ok(()),
+        other => Err(worded(other, method, hash, "it has executed, perhaps through another gateway".into())),
+    }
+}
+
+pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> Verdict {
     assert!(!failure.needs_search(known, || false), "a refusal has skipped its search");
     assert!(!failure.needs_screen(known), "a refusal was not screened");
+    // The ledger shows enough to deny a copy. A success takes the entry itself.
+    let answer = match answer(method, failure.origin(), known == Known::Executed) {
+        Answer::Success => Answer::Doubt,
+        other => other,
+    };
+    let in_doubt = |cause: &str| worded(answer, method, hash, cause.into());
     let (has_not_executed, refusal) = match failure {
-        Failure::OriginUnknown => return unknown("it has executed, perhaps through another gateway"),
-        _ if (method, known) == (Method::Plain, Known::Executed) => return RpcError::AlreadyKnown(None),
-        Failure::Unknown(cause) | Failure::Rivalled(cause) => return unknown(&cause),
-        _ if (method, known) == (Method::Sync, Known::Executed) => return RpcError::AlreadyKnown(Some(hash)),
-        Failure::Absent(refusal) => (true, refusal),
+        Failure::Doubt(_, cause) => return in_doubt(&cause),
+        Failure::Absent(refusal, _) => (true, refusal),
         Failure::Screened(refusal) => (false, refusal),
         Failure::Unscreened(refusal) => {
             let (retry_after_ms, reason) = match refusal {
@@ -171,23 +189,35 @@ pub fn verdict(method: Method, hash: TxHash, failure: Failure, known: Known) -> 
                 }
                 _ => (limits::RETRY_AFTER_MS, "not_ready"),
             };
-            (false, RpcError::Unscreened { hash, retry_after_ms, reason })
+            let as_no_effect = answer == Answer::NoEffect;
+            (false, RpcError::Unscreened { hash, retry_after_ms, reason, as_no_effect })
         }
         Failure::Refused(refusal) | Failure::RefusedAfterGap(refusal) => {
             (Search::before(&refusal) == Search::Needless, refusal)
         }
     };
     match (known, refusal) {
-        (Known::Executed, _) => unknown("it has just executed"),
-        (Known::Unsettled, _) => unknown("a redo may execute it, or may have"),
+        (Known::Executed, _) => in_doubt("it has just executed"),
+        (Known::Unsettled, _) => in_doubt("a redo may execute it, or may have"),
         (Known::Earlier, _) if !has_not_executed => {
-            unknown("it was sent before, and the gateway cannot look it up now")
+            in_doubt("it was sent before, and the gateway cannot look it up now")
         }
         (_, RpcError::Refused(Refusal::NonceTooHigh { expected, got })) => {
-            RpcError::NonceGap { expected, got }
+            RpcError::NonceGap { expected, got }.into()
         }
-        (_, refusal) => refusal,
+        (_, refusal) => refusal.into(),
     }
+}
+
+fn worded(answer: Answer, method: Method, hash: TxHash, cause: String) -> Verdict {
+    let error = match answer {
+        Answer::Duplicate if method == Method::Plain => RpcError::AlreadyKnown,
+        Answer::Duplicate => RpcError::AlreadyExecuted(hash),
+        Answer::NoEffect => RpcError::NoEffect { hash, cause },
+        Answer::Doubt | Answer::DoubtAtTimeout => RpcError::OutcomeUnknown { hash, cause },
+        Answer::Success => unreachable!("it is no error"),
+    };
+    Verdict { error, is_held: answer == Answer::DoubtAtTimeout }
 }
 
 #[cfg(test)]
@@ -202,30 +232,38 @@ mod tests {
     #[test]
     fn only_what_has_executed_is_already_known_and_nothing_that_may_is_refused() {
         const KNOWN: i32 = 0;
-        let joined = |refusal| Failure::of(Outcome::Refused(refusal), true).unwrap();
+        let absent = |refusal: Refusal| Failure::Absent(refusal.into(), Origin::Elsewhere);
+        let doubt = |origin| Failure::Doubt(origin, "no full gateway answers".into());
         // For a gateway that knows nothing, an earlier send, a revoked receipt and a standing one.
-        let table: [(&dyn Fn() -> Failure, _, _); 11] = [
-            (&|| Failure::OriginUnknown, [4; 4], [4; 4]),
-            (&|| Failure::Unscreened(LOAD.into()), [4, 4, 4, KNOWN], [4; 4]),
-            (&|| Failure::Unscreened(RpcError::NotReady(TxHash::ZERO)), [4, 4, 4, KNOWN], [4; 4]),
-            (&|| Failure::Screened(LOAD.into()), [-32005, 4, 4, KNOWN], [-32005, 4, 4, 4]),
-            (&|| Failure::Screened(RpcError::NotReady(TxHash::ZERO)), [5, 4, 4, KNOWN], [5, 4, 4, 4]),
-            (&|| Failure::Refused(GAP.into()), [6, 6, 4, KNOWN], [6, 6, 4, 4]),
-            (&|| Failure::Absent(LOAD.into()), [-32005, -32005, 4, KNOWN], [-32005, -32005, 4, 4]),
-            (
-                &|| Failure::Absent(Refusal::NonceTaken.into()),
-                [-32000, -32000, 4, KNOWN],
-                [-32000, -32000, 4, 4],
-            ),
-            (&|| joined(LOAD), [4, 4, 4, KNOWN], [4; 4]),
-            (&|| joined(GAP), [4, 4, 4, KNOWN], [4; 4]),
-            (&|| Failure::Unknown("no full gateway answers".into()), [4, 4, 4, KNOWN], [4; 4]),
+        let table: [(&dyn Fn() -> Failure, _); 8] = [
+            (&|| Failure::Unscreened(LOAD.into()), [4, 4, 4, KNOWN]),
+            (&|| Failure::Unscreened(RpcError::NotReady(TxHash::ZERO)), [4, 4, 4, KNOWN]),
+            (&|| Failure::Screened(LOAD.into()), [-32005, 4, 4, KNOWN]),
+            (&|| Failure::Screened(RpcError::NotReady(TxHash::ZERO)), [5, 4, 4, KNOWN]),
+            (&|| Failure::Refused(GAP.into()), [6, 6, 4, KNOWN]),
+            (&|| absent(LOAD), [-32005, -32005, 4, KNOWN]),
+            (&|| absent(Refusal::NonceTaken), [-32000, -32000, 4, KNOWN]),
+            (&|| doubt(Origin::Elsewhere), [4, 4, 4, KNOWN]),
         ];
-        for (failure, plain, sync) in table {
-            for (method, expected) in [(Method::Plain, plain), (Method::Resend, sync)] {
+        for (failure, plain) in table {
+            let with = |doubt, known| {
+                plain.map(|code| {
+                    if code == 4 {
+                        doubt
+                    } else if code == KNOWN {
+                        known
+                    } else {
+                        code
+                    }
+                })
+            };
+            for (method, expected) in
+                [(Method::Plain, plain), (Method::Resend, with(4, 4)), (Method::Sync, with(-32011, -32010))]
+            {
                 let code = |known| match verdict(method, TxHash::ZERO, failure(), known) {
-                    RpcError::AlreadyKnown(_) => KNOWN,
-                    error => error.code(),
+                    Verdict { is_held: true, .. } => panic!("a copy that has no effect is held"),
+                    Verdict { error: RpcError::AlreadyKnown, .. } => KNOWN,
+                    Verdict { error, .. } => error.code(),
                 };
                 assert_eq!(ALL_KNOWN.map(code), expected, "{method:?}, {:?}", failure());
             }
@@ -233,13 +271,26 @@ mod tests {
     }
 
     #[test]
-    fn a_sync_send_is_already_known_only_if_its_own_copy_was_refused() {
-        let answer = |failure| verdict(Method::Sync, TxHash::ZERO, failure, Known::Executed);
-        let answers = [Failure::Refused(LOAD.into()), Failure::Unknown("late".into())].map(answer);
-        assert_eq!(
-            answers.map(|it| (it.code(), it.to_string() == "already known")),
-            [(-32010, true), (4, false)]
-        );
+    fn a_copy_that_may_have_run_is_never_denied_and_only_the_one_that_did_gets_an_early_code_4() {
+        let after_gap = |refusal| Failure::of(Outcome::RefusedAfterGap(refusal)).unwrap();
+        let revoked = &ALL_KNOWN[2..];
+        let table: [(&dyn Fn() -> Failure, _, _); 6] = [
+            (&|| Failure::Doubt(Origin::Here, String::new()), &ALL_KNOWN[..], false),
+            (&|| Failure::Doubt(Origin::Unknown, String::new()), &ALL_KNOWN, true),
+            (&|| after_gap(Refusal::AwaitsRedo), &ALL_KNOWN, true),
+            (&|| after_gap(LOAD).once_unsearched(&RpcError::Superseded), &ALL_KNOWN, true),
+            (&|| after_gap(LOAD).once_absent(), revoked, true),
+            (&|| after_gap(LOAD), &[Known::Unsettled], true),
+        ];
+        for (failure, knowns, is_open) in table {
+            for method in [Method::Plain, Method::Sync, Method::Resend] {
+                for known in knowns {
+                    let Verdict { error, is_held } = verdict(method, TxHash::ZERO, failure(), *known);
+                    let expected = (4, is_open && method == Method::Sync);
+                    assert_eq!((error.code(), is_held), expected, "{method:?}, {known:?}, {:?}", failure());
+                }
+            }
+        }
     }
 
     #[test]
@@ -256,7 +307,7 @@ mod tests {
         ];
         let outcomes = invalid.into_iter().chain(closed).map(Outcome::Refused);
         for outcome in outcomes.chain([Outcome::RefusedAfterGap(LOAD)]) {
-            let failure = Failure::of(outcome, false).unwrap();
+            let failure = Failure::of(outcome).unwrap();
             let needs = ALL_KNOWN.map(|known| failure.needs_search(known, || false));
             assert_eq!(needs, [true, true, false, true], "{failure:?}");
         }
@@ -266,7 +317,10 @@ mod tests {
     fn remembered_bytes_that_meet_overload_are_looked_up_and_never_refused() {
         let failure = Failure::Refused(LOAD.into());
         assert_eq!([true, false].map(|reach| failure.needs_search(Known::Earlier, || reach)), [true, false]);
-        assert_eq!(verdict(Method::Sync, TxHash::ZERO, failure.once_absent(), Known::Earlier).code(), 4);
+        assert_eq!(
+            verdict(Method::Resend, TxHash::ZERO, failure.once_absent(), Known::Earlier).error.code(),
+            4
+        );
     }
 
     #[test]

@@ -8,9 +8,10 @@ use crate::{
     message::{Call, reply},
     methods::{Client, Polling},
     render::Json,
+    send::Origin,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::time::Instant;
+use std::{pin::pin, time::Instant};
 use tokio::{sync::Mutex, task::coop::unconstrained};
 use tokio_util::sync::CancellationToken;
 
@@ -64,7 +65,12 @@ pub async fn answer<'a>(
             Class::Poll if is_full.is_cancelled() => None,
             Class::Poll | Class::Short => Some(client.call(&call, polling, &mut delivery, &mut pass).await),
             Class::Read | Class::SyncSend => {
-                is_full.run_until_cancelled(client.call(&call, polling, &mut delivery, &mut pass)).await
+                let mut reply = pin!(client.call(&call, polling, &mut delivery, &mut pass));
+                match is_full.run_until_cancelled(&mut reply).await {
+                    // Code 4 would pass for a success, so it must first be known whose copy ran.
+                    None if class == Class::SyncSend && !Client::is_resend(&call) => Some(reply.await),
+                    result => result,
+                }
             }
         };
         (index, result, call, delivery, pass, turn)
@@ -88,16 +94,18 @@ pub async fn answer<'a>(
         kind = if Client::is_send(&call) { Kind::Receipt } else { kind };
         let (Some(id), class) = (call.id, Class::of(&call)) else { continue };
         let (bytes, is_full) = (&mut bytes[room_of(class)], &is_full[room_of(class)]);
+        let is_short = class == Class::Short || (class == Class::SyncSend && matches!(result, Some(Err(_))));
         let text = result.map(|result| reply(id, result));
         let fits = text.as_ref().is_some_and(|text| *bytes + text.len() <= limits::BATCH_REPLY_BYTES);
         if !fits {
             is_full.cancel();
         }
-        let text = text.filter(|_| fits || matches!(class, Class::Poll | Class::Short));
+        let text = text.filter(|_| fits || is_short || class == Class::Poll);
         let text = text.unwrap_or_else(|| match class {
-            Class::SyncSend => {
-                reply(id, Err(Client::unanswered(&call, "the batch has no room for more receipts")))
-            }
+            Class::SyncSend => reply(
+                id,
+                Err(Client::unanswered(&call, Origin::Here, "the batch has no room for more receipts")),
+            ),
             _ => reply(id, Err(RpcError::Limit("response too large".into()))),
         });
         *bytes += text.len();
@@ -117,9 +125,10 @@ pub async fn answer<'a>(
 /// Answers a batch that there is no memory to start. A send may be a resend, so it must not look refused.
 fn refuse(calls: Vec<&str>) -> Option<Json> {
     let refuse = |call| match Call::parse(call) {
-        Ok(call) if Client::is_send(&call) => {
-            Some(reply(call.id?, Err(Client::unanswered(&call, "the gateway has no room for the batch"))))
-        }
+        Ok(call) if Client::is_send(&call) => Some(reply(
+            call.id?,
+            Err(Client::unanswered(&call, Origin::Elsewhere, "the gateway has no room for the batch")),
+        )),
         Ok(call) => Some(reply(call.id?, Err(RpcError::OVERLOADED))),
         Err(invalid) => Some(invalid.reply()),
     };

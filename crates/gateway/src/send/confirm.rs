@@ -4,7 +4,10 @@
 //! So a receipt stands only if the log was on its branch after the request came, and lately. A request's own copy shows
 //! the first, and the leader's pushes usually show the rest. Otherwise the log is asked.
 
-use super::outcome::{Origin, Outcome, Waiters};
+use super::{
+    Origin,
+    outcome::{Outcome, Waiters},
+};
 use crate::{limits, receipt::HomeReceipt};
 use flotilla_log::Confirmed;
 use flotilla_probe::{Bug, is_planted};

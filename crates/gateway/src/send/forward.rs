@@ -3,11 +3,10 @@
 //! It lasts for one epoch. The follower starts a new one only after applying every frame of the old builder,
 //! so what is still pending then is exactly what that builder did not publish.
 
-use super::{Outcome, Sender, builder_clock::BuilderClock};
-use alloy_primitives::TxHash;
+use super::{Sender, builder_clock::BuilderClock};
 use flotilla_net::{OrderedStream, Peer, Signal};
 use flotilla_protocol::{
-    Chain, Epoch, Lease,
+    Epoch, Lease,
     rpc::builder::{Down, Open, PULSE_INTERVAL, Pressure, Refused, Up},
 };
 use futures::{StreamExt, stream, stream::FuturesUnordered};
@@ -134,20 +133,13 @@ impl Sender {
             self.resumed.notified().await;
             let forwarded = self.pending().forwarded();
             let look_up = |(home, hash)| async move {
-                let outcome = self.look_up(home, hash).await;
-                outcome.into_iter().for_each(|outcome| self.pending().conclude(&hash, outcome));
+                let Some(found) = self.find(home, hash).await.transpose() else { return };
+                // A full gateway may be ahead of this one, whose own frames may yet say whose copy that was.
+                _ = self.mirror.catch_up().await;
+                let found = found.map(Into::into).map_err(|error| format!("the history is {error}"));
+                self.pending().searched(&hash, found);
             };
             stream::iter(forwarded).for_each_concurrent(LOOKUPS_AT_ONCE, look_up).await;
-        }
-    }
-
-    /// `None` if the transaction has not executed.
-    async fn look_up(&self, home: Chain, hash: TxHash) -> Option<Outcome> {
-        match self.find(home, hash).await {
-            Ok(found) => found.map(|transaction| {
-                Outcome::ExecutedEarlier(Box::new(transaction.into()), self.pending().origin(&hash, None))
-            }),
-            Err(error) => Some(Outcome::Unknown(format!("the history is {error}"))),
         }
     }
 }

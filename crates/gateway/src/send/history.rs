@@ -7,10 +7,20 @@ use flotilla_protocol::Chain;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 
-/// How many of the network's transactions a gateway remembers at least: 36 MiB.
+/// How many of the network's transactions a gateway remembers at least: 40 MiB.
 pub(super) const PASSED_TRANSACTIONS: usize = 1_800_000;
 const SEARCHES: usize = 1_024;
 const SEARCHES_OVER_QUOTA: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Passed {
+    Ran,
+    Competes,
+}
+
+fn start_of(hash: &TxHash) -> [u8; 8] {
+    *hash.first_chunk().expect("a hash is longer")
+}
 
 /// Turns for the searches that refusals wait for. Clients that are over their quota delay only each other.
 pub(super) struct Searches {
@@ -25,10 +35,17 @@ impl Default for Searches {
 }
 
 impl Sender {
-    /// Takes the starts of the hashes of transactions that have executed, or that a redo may execute.
+    /// Takes the starts of the hashes of transactions that a frame ran, once their requests have their [origin](super::copies).
     pub fn note_passed(&self, starts: impl IntoIterator<Item = [u8; 8]>) {
         let mut passed = self.passed.lock();
-        starts.into_iter().for_each(|start| passed.insert(start, ()));
+        starts.into_iter().for_each(|start| passed.insert(start, Passed::Ran));
+    }
+
+    /// For a transaction that a redo may run.
+    pub fn note_competing(&self, hash: &TxHash) {
+        let mut passed = self.passed.lock();
+        let kind = passed.get(&start_of(hash)).copied().unwrap_or(Passed::Competes);
+        passed.insert(start_of(hash), kind);
     }
 
     pub(super) fn has_passed(&self, hash: &TxHash) -> bool {
@@ -38,7 +55,12 @@ impl Sender {
     /// The same for many. It holds a lock.
     pub(super) fn passed(&self) -> impl Fn(&TxHash) -> bool {
         let passed = self.passed.lock();
-        move |hash| hash.first_chunk().is_some_and(|start| passed.get(start).is_some())
+        move |hash| passed.get(&start_of(hash)).is_some()
+    }
+
+    pub(super) fn saw_run(&self, hashes: impl Iterator<Item = TxHash>) -> Vec<bool> {
+        let passed = self.passed.lock();
+        hashes.map(|hash| passed.get(&start_of(&hash)) == Some(&Passed::Ran)).collect()
     }
 
     /// Whether a send is worth looking up first. It is cheap enough to ask of every one.

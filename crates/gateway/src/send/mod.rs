@@ -9,6 +9,7 @@
 
 mod builder_clock;
 mod confirm;
+pub mod copies;
 mod drain;
 mod fence;
 mod forward;
@@ -26,9 +27,10 @@ mod steady;
 mod surge;
 mod target;
 
+pub use copies::{Method, Origin};
 pub use fence::{Fence, Pass, fence_gateways};
 pub use inbox::Inbox;
-pub use outcome::{Origin, Outcome, Waiter};
+pub use outcome::{Outcome, Waiter};
 pub use pending::Nonce;
 pub use screen::Shed;
 pub use target::Target;
@@ -71,7 +73,7 @@ pub struct Sender {
     /// Only a gateway that only sends has this.
     pub upstream: Option<Arc<Upstream>>,
     /// The network's last transactions. It reaches back further than a ledger's index.
-    passed: Mutex<Recent<[u8; 8], ()>>,
+    passed: Mutex<Recent<[u8; 8], history::Passed>>,
     searches: history::Searches,
     screen: screen::Screen,
     /// The client that its events come from.
@@ -102,17 +104,19 @@ pub struct Sender {
     waits: Mutex<[Duration; 4]>,
 }
 
-/// What applies to one send. A copy of a pending transaction ignores it.
+/// What applies to one send. A copy of a pending transaction shares that one's outcome, unless it is an [`Heir`].
 pub struct Terms {
     /// Why its client may add no transaction now.
     pub refusal: Option<Refusal>,
     pub expires_at_ms: Option<u64>,
 }
 
+/// A send that joined a pending copy with an earlier expiry. If that copy expires, this one is sent in its place.
+pub type Heir = Box<(Transaction, Terms)>;
+
 pub struct Sent {
     pub outcome: oneshot::Receiver<Outcome>,
-    /// It was pending here already.
-    pub is_repeat: bool,
+    pub heir: Option<Heir>,
     /// Keep it until the answer is known. A gateway that is stopping waits for that.
     pub answering: Arc<()>,
 }
@@ -165,32 +169,32 @@ impl Sender {
     pub fn send(self: &Arc<Self>, transaction: Transaction, terms: Terms) -> Result<Sent, RpcError> {
         let (answering, (waiter, outcome)) = (self.answering(), Waiter::alone());
         let taken = self.send_all(vec![(transaction, terms, waiter)], Instant::now()).pop();
-        Ok(Sent { outcome, is_repeat: taken.expect("each has a result")?, answering })
+        Ok(Sent { outcome, heir: taken.expect("each has a result")?, answering })
     }
 
-    /// The same for many that were `read_at` one time. Says of each whether it was pending here already.
+    /// The same for many that were `read_at` one time.
     pub fn send_all(
         self: &Arc<Self>,
         sends: Vec<(Transaction, Terms, Waiter)>,
         read_at: Instant,
-    ) -> Vec<Result<bool, RpcError>> {
+    ) -> Vec<Result<Option<Heir>, RpcError>> {
         let marks = Vec::from_iter(sends.iter().map(|(transaction, ..)| Marks::of(transaction)));
         let mut pending = self.pending();
         let take = |((transaction, terms, waiter), marks): ((Transaction, Terms, Waiter), &Marks)| {
             let hash = transaction.hash;
+            let expires_at_ms = transaction.expires_at_ms().into_iter().chain(terms.expires_at_ms).min();
             // A pending transaction may execute, so a repeat of it joins it and is never turned away.
             if let Some(waiters) = pending.waiters(&hash) {
                 waiters.push(waiter);
-                return Ok(true);
+                return Ok(pending.expires_before(&hash, expires_at_ms).then(|| (transaction, terms).into()));
             }
             self.check_service(hash)?;
             if let Some(refusal) = terms.refusal {
                 return Err(refusal.into());
             }
-            let expires_at_ms = transaction.expires_at_ms().into_iter().chain(terms.expires_at_ms).min();
             pending.take_in((transaction, marks), waiter, read_at).map_err(RpcError::overloaded)?;
             expires_at_ms.into_iter().for_each(|at| pending.set_expiry(&hash, at));
-            Ok(false)
+            Ok(None)
         };
         let taken = sends.into_iter().zip(&marks).map(take).collect();
         let recoverers = Vec::from_iter(std::iter::from_fn(|| Recoverer::enlist(self, &mut pending)));
@@ -228,13 +232,14 @@ impl Sender {
 
     /// The same, given the entries that this gateway may be waiting for.
     pub fn give(&self, receipts: Vec<HomeReceipt>, origins: &Origins) {
+        let saw_run = self.saw_run(receipts.iter().map(HomeReceipt::hash));
         let (mut pending, now) = (self.pending(), Instant::now());
-        let end = |receipt: HomeReceipt| {
+        let end = |(receipt, saw_it_run): (HomeReceipt, bool)| {
             let raw = pending.raw(&receipt.hash())?.clone();
             let receipt = receipt.with_raw(raw);
-            Some((pending.executed(&receipt.hash(), origins.of(receipt.rank()), now), receipt))
+            Some((pending.executed(&receipt.hash(), (origins.of(receipt.rank()), saw_it_run), now), receipt))
         };
-        let ended = receipts.into_iter().filter_map(end).collect();
+        let ended = receipts.into_iter().zip(saw_run).filter_map(end).collect();
         drop(pending);
         let confirmed = self.followed.confirmed();
         confirmed.into_iter().for_each(|confirmed| self.mirror.fence.renew(confirmed));
@@ -250,7 +255,9 @@ impl Sender {
     pub fn observe(&self, event: &Event) {
         // The frames between the two come without their origins.
         if matches!(event, Event::Start { .. } | Event::CaughtUp { .. }) {
-            self.pending().skipped_frames();
+            let mut pending = self.pending();
+            pending.skipped_frames();
+            pending.is_replaying = matches!(event, Event::Start { .. });
         }
         let lease = match event {
             Event::Prioritised(priorities) => return self.pending().priorities = priorities.clone(),

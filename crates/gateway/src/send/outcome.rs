@@ -1,9 +1,10 @@
 //! How a send ends.
 
-use super::Inbox;
-use crate::receipt::HomeReceipt;
+use super::{Inbox, Origin};
+use crate::{limits::RECEIPT_COPIES, receipt::HomeReceipt};
+use alloy_primitives::TxHash;
 use flotilla_probe::{Step, step};
-use flotilla_protocol::Refusal;
+use flotilla_protocol::{Chain, Refusal};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
@@ -13,22 +14,14 @@ pub enum Outcome {
     Executed(Box<HomeReceipt>, Origin),
     /// It is in a committed frame, which a reorg may have revoked.
     ExecutedEarlier(Box<HomeReceipt>, Origin),
+    /// Another request's copy has executed. Too many wait for each to be handed the receipt.
+    ExecutedUnseen(Chain, TxHash),
     /// This send has had no effect, and will have none. Another copy may have.
     Refused(Refusal),
     /// It was refused, but may have executed before that, in frames that the follower skipped.
     RefusedAfterGap(Refusal),
     /// The gateway stopped trying, for this reason. It may have executed, or yet do so.
     Unknown(String),
-}
-
-/// Whether a request's copy is the one that executed. A frame's [origins](flotilla_protocol::Origins) name one gateway,
-/// which picks one request.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin {
-    Here,
-    Elsewhere,
-    /// The gateway forwarded its copy, and then fell so far behind that the log no longer says.
-    Unknown,
 }
 
 /// One request.
@@ -81,12 +74,11 @@ impl Waiters {
 
     pub fn push(&mut self, waiter: Waiter) {
         self.were_joined = self.newest.replace(tokio::time::Instant::now()).is_some();
-        self.waiting.retain(|waiter| !waiter.is_gone());
-        if self.waiting.len() < crate::limits::WAITERS_PER_TRANSACTION {
-            self.waiting.push(waiter);
-        } else {
-            waiter.tell(Outcome::Unknown("too many requests are waiting for it".into()));
+        if self.waiting.len() == self.waiting.capacity() {
+            self.waiting.retain(|waiter| !waiter.is_gone());
+            self.waiting.reserve(self.waiting.len());
         }
+        self.waiting.push(waiter);
     }
 
     pub fn are_gone(&self) -> bool {
@@ -94,9 +86,17 @@ impl Waiters {
     }
 
     /// Only the first that still waits is told that its copy executed.
-    pub fn tell(self, outcome: Outcome) {
+    pub fn tell(mut self, outcome: Outcome) {
         if let Outcome::Executed(receipt, _) = &outcome {
             step(Step::Confirmed(receipt.probed()));
+        }
+        if self.waiting.len() > RECEIPT_COPIES
+            && let Outcome::Executed(receipt, _) | Outcome::ExecutedEarlier(receipt, _) = &outcome
+        {
+            self.waiting.retain(|waiter| !waiter.is_gone());
+            let unseen = Outcome::ExecutedUnseen(receipt.block().chain, receipt.hash());
+            let last = self.waiting.drain(RECEIPT_COPIES.min(self.waiting.len())..);
+            last.for_each(|waiter| _ = waiter.tell(unseen.clone()));
         }
         let (outcomes, mut is_told) = (std::iter::repeat_n(outcome, self.waiting.len()), false);
         for (waiter, mut outcome) in self.waiting.into_iter().zip(outcomes) {

@@ -7,7 +7,10 @@ use super::Sender;
 use crate::{limits, mirror::Seen};
 use alloy_primitives::TxHash;
 use flotilla_protocol::{Chain, Slot};
-use futures::future::{OptionFuture, join};
+use futures::{
+    FutureExt,
+    future::{OptionFuture, join},
+};
 use parking_lot::Mutex;
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::{
@@ -73,8 +76,14 @@ impl Screen {
 impl Sender {
     /// It covers all that the log had committed, unless the gateway is over [`limits::SCREEN_LAG`] behind, and so is the full
     /// one that it asks. Then it can miss what executed through another gateway, is not final, and is newer than the ledger.
-    pub async fn screen(&self, shed: Vec<Shed>) -> Vec<Seen> {
-        self.screen.ask(shed).await
+    ///
+    /// Resends are likely to be copies, and few. So they wait for the log, unless the gateway is over [`limits::FOLLOWER_LAG`] behind.
+    pub async fn screen(&self, shed: Vec<Shed>, are_resends: bool) -> Vec<Seen> {
+        if !are_resends || self.lag.is_long() {
+            return self.screen.ask(shed).await;
+        }
+        let caught_up = self.mirror.catch_up().map(|result| result.is_ok());
+        once_caught_up(&shed, self.screen.ask(shed.clone()), caught_up, |hash| self.has_passed(hash)).await
     }
 
     /// For a sending gateway, which knows nothing of this one's ledger.
@@ -131,6 +140,23 @@ async fn with_newest<HasPassed: Fn(&TxHash) -> bool>(
     batch.iter().copied().zip(stored).map(newest).collect()
 }
 
+/// Lets no `No` stand until the gateway has `caught_up`.
+async fn once_caught_up(
+    batch: &[Shed],
+    seen: impl Future<Output = Vec<Seen>>,
+    caught_up: impl Future<Output = bool>,
+    has_passed: impl Fn(&TxHash) -> bool,
+) -> Vec<Seen> {
+    let (deadline, seen) = (Instant::now() + limits::SCREEN_TIME, seen.await);
+    let is_current = seen.contains(&Seen::No) && timeout_at(deadline, caught_up).await == Ok(true);
+    let newest = |((_, hash), seen)| match seen {
+        Seen::No if has_passed(&hash) => Seen::Perhaps,
+        Seen::No if !is_current => Seen::Unknown,
+        seen => seen,
+    };
+    batch.iter().copied().zip(seen).map(newest).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -144,6 +170,32 @@ mod tests {
             let has_passed = |_: &TxHash| asked.elapsed() >= lag;
             assert_eq!(with_newest(&batch, ready(vec![Seen::No]), sleep(lag), || has_passed).await, [seen]);
             assert_eq!(asked.elapsed(), lag.min(limits::SCREEN_LAG));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "N542")]
+    async fn known_n542_a_copy_without_resend_is_found_by_a_gateway_that_is_behind() {
+        let (batch, asked, lag) =
+            ([(Chain::new(1).unwrap(), TxHash::ZERO)], Instant::now(), 2 * limits::SCREEN_LAG);
+        let seen =
+            with_newest(&batch, ready(vec![Seen::No]), sleep(lag), || |_: &TxHash| asked.elapsed() >= lag)
+                .await;
+        assert_ne!(seen, [Seen::No], "N542");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_resend_is_refused_only_once_the_gateway_has_caught_up() {
+        let batch = [(Chain::new(1).unwrap(), TxHash::ZERO)];
+        let (short, long) = (limits::SCREEN_TIME / 2, 2 * limits::SCREEN_TIME);
+        for (lag, has_run, seen) in
+            [(short, true, Seen::Perhaps), (short, false, Seen::No), (long, true, Seen::Unknown)]
+        {
+            let asked = Instant::now();
+            let has_passed = |_: &TxHash| has_run && asked.elapsed() >= lag;
+            let caught_up = sleep(lag).map(|()| true);
+            assert_eq!(once_caught_up(&batch, ready(vec![Seen::No]), caught_up, has_passed).await, [seen]);
+            assert_eq!(asked.elapsed(), lag.min(limits::SCREEN_TIME));
         }
     }
 

@@ -84,13 +84,17 @@ pub enum Item {
         key: KeyNumber,
         is_priority: bool,
     },
+    /// As [`Self::Resend`], but it went without `resend`, as an equal payment would.
+    Copy(Resend),
 }
 
 impl Item {
     fn in_slots(mut self, first: FirstBlock) -> Self {
         let lower = |number: &mut u64| *number = first.nearest_slot(*number);
         match &mut self {
-            Self::Answer(Answer { outcome, .. }) | Self::Resend(Resend { outcome, .. }) => {
+            Self::Answer(Answer { outcome, .. })
+            | Self::Resend(Resend { outcome, .. })
+            | Self::Copy(Resend { outcome, .. }) => {
                 if let Outcome::Receipt(receipt) = outcome {
                     lower(&mut receipt.slot);
                 }

@@ -1,5 +1,5 @@
 //! Sends transactions again to a gateway that has just said that it knows them. It must not refuse them,
-//! and no other gateway may refuse a final one.
+//! and no other gateway may refuse a final one. Half go without `resend`, and must not succeed beside the first send.
 
 use super::{
     Shared,
@@ -26,22 +26,23 @@ pub fn sample(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {
             continue;
         }
         let asker = if status.state == TxState::Final && random.random() { &next } else { &observer };
+        let is_marked: bool = random.random();
         let (asked, answer) = asker.try_ask::<WireReceipt>(
             Some(signed.home),
             "eth_sendRawTransactionSync",
-            json!([signed.raw, null, {"resend": true}]),
+            json!([signed.raw, null, {"resend": is_marked}]),
         );
         let outcome = match answer {
             Ok(receipt) => Outcome::Receipt(receipt.receipt()),
-            Err(RpcFailure::Answered(error))
-                if refusal_or_doubt(&error) != Answered::Doubt && !error.is_unscreened() =>
-            {
+            Err(RpcFailure::Answered(error)) if error.is_unscreened() => Outcome::Unknown(error.cause()),
+            Err(RpcFailure::Answered(error)) if refusal_or_doubt(&error) != Answered::Doubt => {
                 Outcome::Refused(error.cause())
             }
             Err(failure) => Outcome::Unknown(failure.to_string()),
         };
         let resend = Resend { asked, id, known_as: status.state, outcome };
-        observer.record(vec![Item::Status(status), Item::Resend(resend)])?;
+        let item = if is_marked { Item::Resend(resend) } else { Item::Copy(resend) };
+        observer.record(vec![Item::Status(status), item])?;
     }
     observer.flush()
 }

@@ -7,6 +7,8 @@ use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 
 const NOT_READY: &str = "not_ready";
+/// It takes the place of code 4 for a sync send without `resend` that cannot execute.
+const NO_EFFECT: i64 = -32011;
 
 /// The usual reply, which is worth parsing in one pass.
 #[derive(Deserialize)]
@@ -50,7 +52,7 @@ impl ReplyError {
 
     /// This send was not accepted, but the gateway could not tell whether an earlier one executed.
     pub fn is_unscreened(&self) -> bool {
-        self.code == 4 && self.data["retryAfterMs"].is_u64()
+        matches!(self.code, 4 | NO_EFFECT) && self.data["retryAfterMs"].is_u64()
     }
 }
 
@@ -164,8 +166,8 @@ pub fn refusal_or_doubt(error: &ReplyError) -> Answered {
     match error.code {
         5 => Answered::NotReady,
         // The generator knows its own earlier sends.
-        4 if error.is_unscreened() && error.data["reason"] == NOT_READY => Answered::NotReady,
-        4 if error.is_unscreened() => Answered::Refused,
+        _ if error.is_unscreened() && error.data["reason"] == NOT_READY => Answered::NotReady,
+        _ if error.is_unscreened() => Answered::Refused,
         -32000 if error.message == "already known" => Answered::Doubt,
         6 | -32000 | -32005 | -32602 => {
             next_nonce().map_or(Answered::Refused, |next| Answered::NonceUsed { next })

@@ -3,8 +3,12 @@
 //! The current builder's refusal ends a send. Unless the follower has skipped frames, the gateway knows that no earlier
 //! builder executed it.
 
-use super::{Origin, Outcome, Pending, Stage, Waiters, Waiting};
-use crate::limits;
+use super::{Outcome, Pending, Stage, Waiters, Waiting};
+use crate::{
+    limits,
+    receipt::HomeReceipt,
+    send::copies::{Followed, Origin, Sighting, origin},
+};
 use alloy_primitives::{B64, TxHash};
 use flotilla_protocol::{Epoch, Overload, Refusal, Session};
 use std::time::{Duration, Instant};
@@ -13,10 +17,23 @@ use std::time::{Duration, Instant};
 pub(super) const TIMELY_REFUSAL: Duration = Duration::from_secs(2);
 
 impl Pending {
-    /// `named` is the session that its frame names, if any.
-    pub fn executed(&mut self, hash: &TxHash, named: Option<Session>, now: Instant) -> (Waiters, Origin) {
-        let origin = self.origin(hash, named);
-        let Some(waiting) = self.remove(hash, Some(now)) else { return (Waiters::default(), origin) };
+    /// Takes a frame's entry. `named` is the session in its origins, and `saw_it_run` whether an earlier frame had one.
+    pub fn executed(
+        &mut self,
+        hash: &TxHash,
+        (named, saw_it_run): (Option<Session>, bool),
+        now: Instant,
+    ) -> (Waiters, Origin) {
+        let Some(waiting) = self.remove(hash, Some(now)) else {
+            return (Waiters::default(), Origin::Elsewhere);
+        };
+        let sighting = match named {
+            Some(session) if session == self.session => Sighting::NamedUs,
+            Some(_) => Sighting::NamedOther,
+            None => Sighting::Unnamed,
+        };
+        let origin = origin(sighting, Followed { saw_it_run, has_gap: waiting.may_be_in_history })
+            .expect("a frame ends the wait");
         self.note_known(hash);
         if origin == Origin::Here && waiting.waiters.are_gone() {
             self.unclaimed.insert(*hash, ());
@@ -25,12 +42,14 @@ impl Pending {
         (waiting.waiters, origin)
     }
 
-    /// The frame that names this gateway ends the wait. So unless that was skipped, any other find is another's copy.
-    pub fn origin(&self, hash: &TxHash, named: Option<Session>) -> Origin {
-        match (named, self.waiting.get(hash)) {
-            (Some(session), Some(waiting)) if session == self.session && !waiting.was_known => Origin::Here,
-            (None, Some(waiting)) if waiting.may_be_in_history => Origin::Unknown,
-            _ => Origin::Elsewhere,
+    /// Takes what a search for a forwarded transaction found, or why it failed, unless the frames will tell.
+    pub fn searched(&mut self, hash: &TxHash, found: Result<HomeReceipt, String>) {
+        let has_gap = self.waiting.get(hash).is_some_and(|waiting| waiting.may_be_in_history);
+        if let Some(origin) = origin(Sighting::History, Followed { saw_it_run: false, has_gap }) {
+            self.conclude(
+                hash,
+                found.map_or_else(Outcome::Unknown, |it| Outcome::ExecutedEarlier(it.into(), origin)),
+            );
         }
     }
 

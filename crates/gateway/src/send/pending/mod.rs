@@ -19,7 +19,7 @@ mod tests;
 
 use super::{
     label::{Labeller, Marks},
-    outcome::{Origin, Outcome, Waiter, Waiters},
+    outcome::{Outcome, Waiter, Waiters},
 };
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Address, B64, Bytes, TxHash, map::B256Map};
@@ -83,6 +83,8 @@ pub struct Pending {
     /// Those that executed as this gateway's copy after all their requests had ended.
     unclaimed: Recent<TxHash, ()>,
     epoch: Epoch,
+    /// Frames come without their origins until the follower has caught up.
+    pub is_replaying: bool,
     /// The longest that a receipt has taken since [`Self::take_longest_wait`].
     longest_wait: Duration,
 }
@@ -102,8 +104,6 @@ struct Waiting {
     forwarded_in: Option<Epoch>,
     /// The follower has skipped frames since it was forwarded, so only the history can show that it has not executed.
     may_be_in_history: bool,
-    /// It [may have executed](Pending::may_have_executed) before it came, and then an earlier request has succeeded.
-    was_known: bool,
     waiters: Waiters,
 }
 
@@ -142,6 +142,7 @@ impl Pending {
             unclaimed: Recent::new(UNCLAIMED_TRANSACTIONS),
             priorities: Default::default(),
             epoch: 0,
+            is_replaying: false,
             longest_wait: Duration::ZERO,
         }
     }
@@ -153,6 +154,12 @@ impl Pending {
     /// The requests for a transaction that is already here.
     pub fn waiters(&mut self, hash: &TxHash) -> Option<&mut Waiters> {
         Some(&mut self.waiting.get_mut(hash)?.waiters)
+    }
+
+    /// Whether the builder may refuse the copy that is here as expired, while one with this expiry could still run.
+    pub fn expires_before(&self, hash: &TxHash, other_ms: Option<u64>) -> bool {
+        let own_ms = self.waiting.get(hash).and_then(|waiting| waiting.expires_at_ms);
+        own_ms.is_some_and(|own_ms| other_ms.is_none_or(|other_ms| own_ms < other_ms))
     }
 
     /// Takes in a transaction that is not here yet and whose signer is not yet known, if there is room.
@@ -181,7 +188,6 @@ impl Pending {
             expires_at_ms: None,
             forwarded_in: None,
             may_be_in_history: false,
-            was_known: self.may_have_executed(&transaction.hash),
             waiters,
         };
         self.bytes += waiting.raw.len();
@@ -274,6 +280,7 @@ impl Pending {
             };
             let waited = now.saturating_duration_since(waiting.since()).min(most_waited);
             (waiting.stage, waiting.forwarded_in) = (Stage::Forwarded, Some(epoch));
+            waiting.may_be_in_history |= self.is_replaying;
             oldest = Some(oldest.map_or(waiting.since(), |oldest| waiting.since().min(oldest)));
             bytes += waiting.raw.len();
             let (raw, signer) = (waiting.raw.clone(), waiting.nonce.sender.signer);

@@ -27,7 +27,7 @@ impl Gateway {
         for _ in 0..200 {
             gateway.offer(10, 1, Some(Pressure::default()));
             let (nonce, ..) = gateway.unanswered.remove(0);
-            drop(gateway.pending.executed(&hash(nonce), None, gateway.now));
+            drop(gateway.pending.executed(&hash(nonce), (None, false), gateway.now));
         }
         gateway
     }

@@ -151,7 +151,7 @@ fn a_new_builder_gets_what_has_no_receipt_in_order_of_arrival() {
     let mut repeat = pending.watch(&hash(0)).unwrap();
 
     let part = Story::new(0).execute(vec![crossing(0, true)]).remove(0);
-    let (waiters, origin) = pending.executed(&hash(0), None, start);
+    let (waiters, origin) = pending.executed(&hash(0), (None, false), start);
     waiters.tell(Outcome::Executed(Box::new(part.find(&hash(0)).unwrap().unwrap().into()), origin));
     pending.reroute(2);
 
@@ -184,7 +184,10 @@ fn offer_signatures(burst: u64, each_turn: u64) -> (usize, usize, Duration) {
                 None => refused += 1,
             }
         }
-        pending.take_unrecovered(20, now).iter().for_each(|it| drop(pending.executed(&it.hash, None, now)));
+        pending
+            .take_unrecovered(20, now)
+            .iter()
+            .for_each(|it| drop(pending.executed(&it.hash, (None, false), now)));
         waiting.retain_mut(|(since, outcome)| {
             longest = longest.max(now - *since);
             let outcome = outcome.try_recv();
@@ -218,7 +221,7 @@ fn a_place_is_freed_only_by_an_answer_even_while_the_builder_is_silent() {
         nonces.by_ref().take(9).filter_map(|nonce| admit(pending, nonce, later)).count()
     };
     assert!(taken(&mut pending) <= 1);
-    (0..3).for_each(|nonce| drop(pending.executed(&hash(nonce), None, later)));
+    (0..3).for_each(|nonce| drop(pending.executed(&hash(nonce), (None, false), later)));
     assert_eq!(taken(&mut pending), 3);
 }
 
@@ -271,7 +274,7 @@ fn every_nonce_is_listed_once_its_signer_is_known_and_until_then_none_is_sure() 
         pending.recovered(hash(nonce), Some(SIGNER));
         assert_eq!(pending.oldest_unrecovered(), oldest.map(came));
     }
-    drop(pending.executed(&hash(0), None, came(3)));
+    drop(pending.executed(&hash(0), (None, false), came(3)));
     assert_eq!(pending.nonces(flotilla_protocol::Sender::own(HOME, SIGNER)), [1, 2]);
 }
 
@@ -292,7 +295,7 @@ fn what_has_executed_is_remembered_and_what_was_refused_is_not() {
     let ((mut pending, _), now) = (forwarded(1), Instant::now());
     queue(&mut pending, 1, now);
     pending.take_batch(1, 1, Instant::now());
-    drop(pending.executed(&hash(0), None, now));
+    drop(pending.executed(&hash(0), (None, false), now));
     pending.refused(1, hash(1), OVERLOADED);
     assert_eq!([0, 1].map(|nonce| pending.may_have_executed(&hash(nonce))), [true, false]);
     assert!(pending.deadlines.is_empty());
