@@ -2,8 +2,9 @@
 
 import { createClient, http } from "viem";
 import { getStatus } from "./gateway.mjs";
+import { nonceKeyIn } from "./nonces.mjs";
 
-/** @import { Chain } from "viem" */
+/** @import { AccessList, Chain } from "viem" */
 /** @typedef {{ name?: string, nativeCurrency?: Chain["nativeCurrency"] }} Names */
 /**
  * @typedef {object} Network
@@ -49,10 +50,14 @@ export function defineNetwork({ url, chainIdBase, chains: count = 64, slotMs = 2
       blockTime: slotMs,
       rpcUrls: { default: { http: [rpc], webSocket: [rpc.replace(/^http/, "ws")] } },
       contracts: { multicall3: { address: MULTICALL3 } },
+      transactionReplacement: { getKey: placeOf },
     };
   }
   return { chains: [chain(1), ...Array.from({ length: count - 1 }, (_, index) => chain(index + 2))], chain };
 }
+
+/** A transaction replaces another only if their nonce keys are equal too. @param {{ nonce: number, accessList?: AccessList }} transaction */
+const placeOf = ({ nonce, accessList }) => `${nonceKeyIn(accessList ?? [])} ${nonce}`;
 
 /** @param {string} gateway @param {string} path */
 function endpoint(gateway, path) {

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { bridgeAbi, bridgeAddress, createSender, declareChains, decodeRevert, defineNetwork, getClaims, getCoinPayments, RefusedError, resend, run, send, UnknownOutcomeError, waitForFinality, withdrawal } from "@flotilla/sdk";
 import { concat, createClient, custom, encodeEventTopics, fallback, http, keccak256, parseTransaction, toHex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
+import { waitForTransactionReceipt } from "viem/actions";
 
 const url = "http://127.0.0.1:1";
 const chain = defineNetwork({ url, chainIdBase: 500, chains: 2 }).chain(1);
@@ -554,4 +555,17 @@ test("a missing payee or amount is an error", async () => {
   assert.deepEqual(asked(SEND), []);
   const { value: _, ...noAmount } = payment;
   for (const call of [noAmount, { ...payment, value: undefined, data: "0x01" }, { ...noPayee, data: "0x00" }]) await send(client, call);
+});
+
+test("on the package's chains, viem takes a transaction for a replacement only if it has the same nonce key", async () => {
+  const withKey = (key) => ({ from: payment.to, nonce: "0x0", type: "0x2", hash: toHex(key, { size: 32 }), accessList: key ? [{ address: toHex(0xf10a, { size: 20 }), storageKeys: [toHex(key, { size: 32 })] }] : [] });
+  for (const key of [0, 1, 2]) {
+    const { client } = gateway({
+      eth_blockNumber: [result("0x1")],
+      eth_getTransactionByHash: [result({ ...withKey(key), hash })],
+      eth_getBlockByNumber: [result({ transactions: [1, 0, 2].map(withKey) })],
+      eth_getTransactionReceipt: [([asked]) => (asked === hash ? { result: null } : found([asked]))],
+    });
+    assert.equal(Number((await waitForTransactionReceipt(client, { hash })).transactionHash), key);
+  }
 });

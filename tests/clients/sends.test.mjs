@@ -5,7 +5,8 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { http, keccak256, parseEther } from "viem";
+import { JsonRpcProvider } from "ethers";
+import { http, keccak256, parseEther, toHex } from "viem";
 import WebSocket from "ws";
 import { known } from "./known.mjs";
 import { openSocket } from "./socket.mjs";
@@ -210,6 +211,60 @@ test("a payment that was dropped succeeds no second time through another gateway
 
 known("N1425", "a second redo runs a dropped payment whose nonce it frees", async () => {
   assert.equal((await status(0, await eventually(droppedWithFreeNonce))).state, "executed", "N1425: it stays dropped");
+});
+
+/** @param {number} key */
+const keyed = (key) => ({ accessList: [{ address: toHex(0xf10a, { size: 20 }), storageKeys: [toHex(key, { size: 32 })] }] });
+
+/** What stock viem makes of a send that waits behind a gap, while another key uses its nonce. @param {number} gateway @param {number} key */
+async function watchBesideAnotherKey(gateway, key) {
+  const { account, sign } = await nextUser();
+  const [early, stop] = [await sign(1, keyed(key)), new AbortController()];
+  await receiptOf(gateway, await sign(0, keyed(9)));
+  // It is sent again whenever its gap's time is up.
+  const kept = (async () => {
+    while (!stop.signal.aborted) await sendSync(gateway, early, 200);
+  })();
+  await eventually(async () => (await status(gateway, early)).state === "pending");
+  const client = connect(1, account, http(urlAt(gateway, 1)));
+  const watched = client.waitForTransactionReceipt({ hash: keccak256(early), pollingInterval: 50, retryDelay: () => 10, signal: stop.signal });
+  const outcome = watched.then(() => "a receipt", ({ name }) => name);
+  await sleep(200);
+  const { blockNumber } = await receiptOf(gateway, await sign(1, keyed(9)));
+  await reached("latest", BigInt(blockNumber) + 3n);
+  stop.abort();
+  await kept;
+  return outcome;
+}
+
+test("viem does not give a waiting keyed send the receipt of another key's nonce", { skip }, async () => {
+  for (const gateway of [0, 2]) assert.equal(await watchBesideAnotherKey(gateway, 1), "AbortError");
+});
+
+known("N1690", "viem does not give a waiting send with no key the receipt of a key's nonce", async () => {
+  await eventually(async () => (await watchBesideAnotherKey(0, 0)) === "a receipt").then(() => assert.fail("N1690: it does"));
+});
+
+test("ethers does not take another key's nonce for the replacement of a payment that awaits its redo", { skip }, async () => {
+  for (const gateway of [0, 2]) {
+    const [{ sign }, provider] = [await nextUser(), new JsonRpcProvider(urlAt(gateway, 1), undefined, { cacheTimeout: -1, pollingInterval: 100 })];
+    // ethers reads the account's own nonce first, which would wait for the redo if it were as low as the key's.
+    await receiptOf(gateway, await sign(0));
+    const other = await receiptOf(gateway, await sign(0, keyed(1)));
+    await reached("latest", other.blockNumber);
+    const raw = await sign(0, keyed(2));
+    const { blockNumber } = await receiptOf(gateway, raw);
+    const sent = (await provider.getTransaction(keccak256(raw)))?.replaceableTransaction(Number(other.blockNumber)) ?? assert.fail();
+    await reached("latest", blockNumber);
+    const [outcome] = await paused("builder", async () => {
+      await abandon(blockNumber);
+      const outcome = sent.wait().then((receipt) => receipt?.hash, ({ code }) => code);
+      // Longer than a receipt waits for the redo.
+      await sleep(2_500);
+      return [outcome];
+    });
+    assert.equal(await outcome.finally(() => provider.destroy()), sent.hash);
+  }
 });
 
 test("a pending nonce counts a waiting send's authorization only if its sender signed it", { skip }, async () => {

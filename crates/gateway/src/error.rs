@@ -120,6 +120,9 @@ pub enum RpcError {
     /// The same for a call.
     #[error("unavailable: a redo may still change what this call reads")]
     StateOwed,
+    /// The same for a transaction's lookup.
+    #[error("unavailable: a reorg revoked the transaction, and the redo has yet to reach it")]
+    TransactionOwed,
     #[error("unavailable: the next nonce is not known yet: an authorization in transaction {0} may use it")]
     NonceCarried(TxHash),
     #[error("internal error: {0}")]
@@ -191,6 +194,7 @@ impl RpcError {
             | Self::Unfinal(_)
             | Self::NonceOwed
             | Self::StateOwed
+            | Self::TransactionOwed
             | Self::NonceCarried(_) => -32002,
             Self::Limit(_) | Self::Refused(Refusal::Overloaded { .. }) => -32005,
             _ => -32000,

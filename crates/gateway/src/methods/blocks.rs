@@ -5,6 +5,7 @@ use crate::{
     block::{Block, Placed, PlacedPart, Stage},
     clients::{Charge, Connection, hold},
     error::RpcError,
+    ledger::Ledger,
     limits,
     message::Params,
     render::{self, Array, Contents, Json},
@@ -134,9 +135,10 @@ impl Api {
         self.workers.reply(find).await
     }
 
+    /// After a `null`, ethers takes any transaction with the same sender and nonce for a replacement, whatever its key.
     async fn executed(&self, chain: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
         self.mirror.catch_up().await?;
-        self.mirror.transaction(chain, hash).await
+        self.mirror.unless_owed(chain, hash, Ledger::awaits_redo).await
     }
 
     /// Waiting for the redo takes no turn among the reads. `None` leaves the answer to [`Self::receipt`].

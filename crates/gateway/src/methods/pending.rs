@@ -76,8 +76,10 @@ impl Amendment {
                 Json::quantity(nonces.into_iter().fold(used.to(), next))
             }),
             Self::Transaction(..) | Self::Raw(_) if !result.is_null() => result,
-            // It is pending, and so `already known`, before its signer is.
+            // viem takes any transaction with a pending one's sender and nonce for its replacement, whatever their keys.
             Self::Transaction(raw) => Transaction::recover(raw, ids)
+                .ok()
+                .filter(|pending| !pending.sender().is_keyed())
                 .map_or(result, |pending| render::signed_transaction(pending.envelope, pending.signer)),
             Self::Raw(raw) => Json::of(&raw),
             Self::Pending(home) => {

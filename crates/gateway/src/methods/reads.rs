@@ -209,7 +209,7 @@ impl Client {
     }
 
     /// A read that names the open block gives up its turn, waits for the seal, and starts again. So does a proof,
-    /// for finality, a nonce or a call, for a redo, and any read, for a slow client.
+    /// for finality, a nonce, a call or a transaction, for a redo, and any read, for a slow client.
     async fn read_once_sealed(
         &self,
         mut turn: turns::Both,
@@ -239,7 +239,9 @@ impl Client {
                         .await
                         .or(Err(RpcError::Unsealed(slot)))??;
                 }
-                Err(RpcError::NonceOwed | RpcError::StateOwed) if asked_at.elapsed() < REDO_WAIT => {
+                Err(RpcError::NonceOwed | RpcError::StateOwed | RpcError::TransactionOwed)
+                    if asked_at.elapsed() < REDO_WAIT =>
+                {
                     sleep(REDO_CHECK).await
                 }
                 Err(RpcError::SlowClient) => {}

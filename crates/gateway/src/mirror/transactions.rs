@@ -4,7 +4,7 @@ use super::Mirror;
 use crate::{
     block::{BlockRef, Placed},
     error::RpcError,
-    ledger::Place,
+    ledger::{Ledger, Place},
     limits,
 };
 use alloy_primitives::TxHash;
@@ -124,11 +124,21 @@ impl Mirror {
         if let Some(entry) = self.revised_entry(hash).await {
             return Ok(Some(entry));
         }
+        self.unless_owed(home, hash, Ledger::may_redo).await
+    }
+
+    /// [`Self::transaction`], which fails instead of finding nothing for one that `is_owed` by a redo.
+    pub async fn unless_owed(
+        &self,
+        chain: Chain,
+        hash: TxHash,
+        is_owed: fn(&Ledger, &TxHash) -> bool,
+    ) -> Result<Option<Placed>, RpcError> {
         // Asked on both sides of the search, so that neither the redo nor another reorg can pass unseen.
-        let awaits_redo = || self.ledger().map(|ledger| ledger.may_redo(&hash));
-        let (awaited, found) = (awaits_redo()?, self.transaction(home, hash).await?);
-        if found.is_none() && (awaited || awaits_redo()?) {
-            return Err(RpcError::unavailable("a reorg's redo has yet to reach it"));
+        let is_owed = || self.ledger().map(|ledger| is_owed(&ledger, &hash));
+        let (was_owed, found) = (is_owed()?, self.transaction(chain, hash).await?);
+        if found.is_none() && (was_owed || is_owed()?) {
+            return Err(RpcError::TransactionOwed);
         }
         Ok(found)
     }
