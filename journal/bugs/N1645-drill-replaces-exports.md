@@ -6,5 +6,5 @@
 - **Fix:** publishers write the slot of the log's last restore and the hashes of the archives' URLs to `exports/owner.json`. One that shares neither waits.
 - **Not chosen:** refusing while the bucket still grows, which needs a timer and fails while the real publishers are down.
 - **Left:** a drill whose archive has the same URL on other machines still passes for the network. The exports that it displaces are then in `given-up/`.
-- **Cost:** after a restore from an archive at a new URL, the operator must delete that object.
+- **Cost:** after a restore from an archive at a new URL, the operator must write `{}` to that object.
 - **Test:** `a_bucket_follows_its_archives_move_but_not_a_restored_copy`.

@@ -46,8 +46,8 @@ pub enum Error {
     #[error("the export of slot {0} and the archive have different records or roots")]
     Unlike(u64),
     #[error(
-        "the export of slot {0} is not of this log's history, which has given up no slot. These exports are of a copy \
-         of the network, so publish to another URL"
+        "the export of slot {0} is not of this log's history, and may be of another copy of the network. Publish to \
+         another URL. If a restore of this network gave that slot up, write {{}} to exports/owner.json"
     )]
     Foreign(u64),
     #[error(
@@ -57,7 +57,7 @@ pub enum Error {
     Doubtful { slot: u64, cause: Box<Error> },
     #[error(
         "{0} belongs to a copy of this network with other archives and another last restore, so publish to another URL. If \
-         that copy is gone for good, delete exports/owner.json there"
+         that copy is gone for good, write {{}} to exports/owner.json there"
     )]
     OtherOwner(String),
     #[error("the log has been restored, or has given up slots that were final")]

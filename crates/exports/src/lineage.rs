@@ -18,19 +18,19 @@ pub(crate) trait Shelf {
     fn number(&self, slot: Slot) -> u64;
     async fn read(&self, slot: Slot) -> Result<Option<Self::Export>>;
     async fn is_own(&self, export: &Self::Export) -> Result<bool>;
-    async fn may_have_gone_back(&self) -> Result<bool>;
     async fn set_aside(&self, export: Self::Export) -> Result<()>;
     /// Overwrites it with the log's own, if that can be had.
     async fn replace(&self, slot: Slot) -> Result<()>;
 }
 
-pub(crate) async fn settle(shelf: &impl Shelf, stored: BTreeSet<Slot>) -> Result<()> {
+/// `may_give_up` if the log may have gone back, and the store is known to be this network's.
+pub(crate) async fn settle(shelf: &impl Shelf, stored: BTreeSet<Slot>, may_give_up: bool) -> Result<()> {
     let mut doubted = Vec::new();
     for slot in stored.into_iter().rev() {
         match shelf.read(slot).await {
             Ok(None) => {}
             Ok(Some(export)) if shelf.is_own(&export).await? => break,
-            Ok(Some(export)) if shelf.may_have_gone_back().await? => shelf.set_aside(export).await?,
+            Ok(Some(export)) if may_give_up => shelf.set_aside(export).await?,
             Ok(Some(_)) => return Err(Error::Foreign(shelf.number(slot))),
             Err(Error::Damaged(_) | Error::Store(ArchiveError::BadSector(_)))
                 if doubted.len() < MOST_DOUBTED =>
@@ -68,7 +68,7 @@ mod tests {
         held: RefCell<[Held; SLOTS]>,
         unreadable: u32,
         replaceable: u32,
-        has_gone_back: bool,
+        may_give_up: bool,
         set_aside: Cell<u32>,
     }
 
@@ -103,10 +103,6 @@ mod tests {
             Ok(*held == Held::Own)
         }
 
-        async fn may_have_gone_back(&self) -> Result<bool> {
-            Ok(self.has_gone_back)
-        }
-
         async fn set_aside(&self, (slot, _): Self::Export) -> Result<()> {
             self.set_aside.set(self.set_aside.get() | 1 << slot);
             self.change(slot, Held::Nothing);
@@ -125,18 +121,18 @@ mod tests {
     fn check(model: &Model) {
         let before = *model.held.borrow();
         let stored = (0..SLOTS as Slot).filter(|slot| before[*slot as usize] != Held::Nothing).collect();
-        let outcome = settle(model, stored).now_or_never().unwrap();
+        let outcome = settle(model, stored, model.may_give_up).now_or_never().unwrap();
         let after = *model.held.borrow();
         for slot in 0..SLOTS {
             let is_set_aside = model.set_aside.get() >> slot & 1 == 1;
             let is_known_other = before[slot] == Held::Other && model.unreadable >> slot & 1 == 0;
-            assert!(!is_set_aside || is_known_other && model.has_gone_back, "{before:?} became {model:?}");
+            assert!(!is_set_aside || is_known_other && model.may_give_up, "{before:?} became {model:?}");
             assert!(before[slot] != Held::Own || after[slot] == Held::Own, "{before:?} became {model:?}");
         }
         assert!(outcome.is_err() || !after.contains(&Held::Other), "{before:?} became {model:?}");
         let can_mend = model.unreadable.count_ones() as usize <= MOST_DOUBTED
             && model.unreadable & !model.replaceable == 0;
-        let is_foreign = !model.has_gone_back && before.contains(&Held::Other);
+        let is_foreign = !model.may_give_up && before.contains(&Held::Other);
         assert!(outcome.is_ok() || !can_mend || is_foreign, "{before:?} became {model:?}");
     }
 
@@ -146,10 +142,9 @@ mod tests {
         for number in 0..3usize.pow(SLOTS as u32) {
             let kind = |slot| [Held::Nothing, Held::Own, Held::Other][number / 3usize.pow(slot as u32) % 3];
             for (unreadable, replaceable) in masks().flat_map(|one| masks().map(move |other| (one, other))) {
-                for has_gone_back in [false, true] {
+                for may_give_up in [false, true] {
                     let held = RefCell::new(std::array::from_fn(kind));
-                    let model =
-                        Model { held, unreadable, replaceable, has_gone_back, set_aside: Cell::new(0) };
+                    let model = Model { held, unreadable, replaceable, may_give_up, set_aside: Cell::new(0) };
                     if model.is_layered() {
                         check(&model);
                     }

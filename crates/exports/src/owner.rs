@@ -14,6 +14,15 @@ pub(crate) struct Owner {
     archives: BTreeSet<String>,
 }
 
+/// A publisher's right to a store.
+#[derive(PartialEq)]
+pub(crate) enum Claim {
+    Named,
+    Heir,
+    /// The store is new, or only release 0.6.0 has written to it.
+    Unproven,
+}
+
 impl Owner {
     pub fn new(restored_through: Slot, archives: &[Location]) -> Self {
         let hash = |archive: &Location| format!("{:x}", codec::hash_bytes(archive.name.as_bytes()));

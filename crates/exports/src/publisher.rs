@@ -7,7 +7,7 @@
 use crate::{
     Error, Exports, Past, Result, in_thread,
     lineage::{self, Shelf},
-    owner::Owner,
+    owner::{Claim, Owner},
 };
 use flotilla_archive::Location;
 use flotilla_protocol::{RecordHash, Slot, SlotInfo, rpc::shard::ShardError};
@@ -66,11 +66,11 @@ impl Publisher {
         let status = self.sources.log.status().await?;
         let owner =
             Owner::new(status.restored_through(), &Location::parse_all(&self.sources.cluster.archives)?);
-        let (anchor, is_named) =
-            (self.anchor(status.finalized).await?, self.exports.check_owner(&owner).await?);
+        let (anchor, claim) = (self.anchor(status.finalized).await?, self.exports.claim_of(&owner).await?);
         *self.passed.lock() = anchor;
-        lineage::settle(self, self.exports.slots().await?).await?;
-        if !is_named {
+        let may_give_up = status.may_have_gone_back() && claim != Claim::Unproven;
+        lineage::settle(self, self.exports.slots().await?, may_give_up).await?;
+        if claim != Claim::Named {
             self.exports.put_owner(&owner).await?;
         }
         tokio::select! {
@@ -286,10 +286,6 @@ impl Shelf for Publisher {
 
     async fn is_own(&self, export: &Export) -> Result<bool> {
         self.is_on_log(export.trusted.slot, export.trusted.record_hash).await
-    }
-
-    async fn may_have_gone_back(&self) -> Result<bool> {
-        Ok(self.sources.log.status().await?.may_have_gone_back())
     }
 
     async fn set_aside(&self, export: Export) -> Result<()> {

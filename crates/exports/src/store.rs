@@ -4,12 +4,15 @@
 //! |---|---|
 //! | `genesis.json`, `population.json` | the files of those names |
 //! | `params.json` | the network's parameters. It is written after those |
-//! | `owner.json` | the [`Owner`] |
+//! | `owner.json` | the [`Owner`], or `{}` if the operator gives the store to the next publisher |
 //! | `slots/<slot>` | a final record, its roots, its witnesses and a publisher's signature, in an [envelope](crate::envelope) |
 //! | `given-up/<slot>-<record>` | what `slots/<slot>` held until a restore or a vouch gave that record up. Nothing reads it |
 //! | `first/<slot>` | nothing. The highest names the first slot that is kept, and is written before any below it is deleted |
 
-use crate::{Error, Result, envelope, in_thread, owner::Owner};
+use crate::{
+    Error, Result, envelope, in_thread,
+    owner::{Claim, Owner},
+};
 use alloy_primitives::{Address, B256, Signature};
 use bytes::Bytes;
 use flotilla_archive::{Folder, S3Keys};
@@ -109,14 +112,17 @@ impl Exports {
         Ok(self.folder.put(PARAMS, params.into()).await?)
     }
 
-    /// Fails if the store is another copy's. Says whether it names this very owner.
-    pub(crate) async fn check_owner(&self, owner: &Owner) -> Result<bool> {
-        let Some(bytes) = self.folder.find(OWNER).await? else { return Ok(false) };
-        let earlier = serde_json::from_slice(&bytes).or(Err(Error::Damaged(OWNER.into())))?;
-        owner
-            .succeeds(&earlier)
-            .then_some(*owner == earlier)
-            .ok_or_else(|| Error::OtherOwner(self.name().into()))
+    /// Fails if the store is another copy's.
+    pub(crate) async fn claim_of(&self, owner: &Owner) -> Result<Claim> {
+        let Some(bytes) = self.folder.find(OWNER).await? else { return Ok(Claim::Unproven) };
+        if bytes.trim_ascii() == b"{}" {
+            return Ok(Claim::Heir);
+        }
+        match serde_json::from_slice(&bytes).or(Err(Error::Damaged(OWNER.into())))? {
+            earlier if *owner == earlier => Ok(Claim::Named),
+            earlier if owner.succeeds(&earlier) => Ok(Claim::Heir),
+            _ => Err(Error::OtherOwner(self.name().into())),
+        }
     }
 
     pub(crate) async fn put_owner(&self, owner: &Owner) -> Result<()> {

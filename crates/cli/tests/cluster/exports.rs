@@ -424,8 +424,6 @@ fn nothing_is_stored_above_exports_that_a_restore_may_have_given_up() {
     fs::rename(&aside, place.join(&newest)).unwrap();
 
     let audit = flotilla(&["verify", "--follow", "--exports", &url, "--state", &rig.server.url("state")]);
-    let given_up = place.join("exports/given-up");
-    until("they are set aside", || given_up.read_dir().ok()?.next().map(drop));
     until("a later slot is exported", || {
         place.join(name_of(height + FIRST_BLOCK + 2)).exists().then_some(())
     });
@@ -474,5 +472,9 @@ fn a_bucket_follows_its_archives_move_but_not_a_restored_copy() {
     assert!(rig.runtime.block_on(rig.bucket.list("exports/given-up")).unwrap().objects.is_empty());
 
     rig.runtime.block_on(rig.bucket.delete("exports/owner.json")).unwrap();
+    publisher.prints("may be of another copy");
+    assert_eq!(rig.runtime.block_on(rig.exports().slots()).unwrap(), stored);
+
+    rig.runtime.block_on(rig.bucket.put("exports/owner.json", "{}\n".into())).unwrap();
     publisher.prints("ready:");
 }
