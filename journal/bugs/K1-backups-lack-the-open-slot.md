@@ -10,3 +10,7 @@
 - **Cost:** each chain node syncs one sector for each status that has news, or about three times a second.
 
 Since 0.6.0 builders, verifiers and gateways [keep bookmarks too](../witnesses.md), and voters from copies wait for them all. The last half second, and a network that goes back whole, are limits that the manual states.
+
+## The rest: the last half second
+
+Receipts that came after every bookmark still went with no reorg, though the voters knew that their disks were copies. Now [most disks being suspect](../one-rule-for-recovery.md) always begins a new branch. A harmless move of all the voters by copy therefore costs one reorg of the open slot. `copies_that_lack_a_receipt_which_nobody_remembers_…` shows it.

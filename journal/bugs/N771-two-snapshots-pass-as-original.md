@@ -1,12 +1,14 @@
-# N771: two voters from snapshots can lose receipts unnoticed (open)
+# N771: two voters from snapshots can lose receipts unnoticed
 
 - **Found by:** the model that wrote [the check of old disks](../witnesses.md), as its price.
 - **Showed:** three voters of five had the newest entries. One stayed dead, and two rebooted with snapshots of their volumes. With no client left, the log served.
 - **Cause:** a snapshot passes as original, and four voters of five then count as intact. 0.5.0 waited for the fifth, even after a plain power cut.
 - **Narrowed:** any snapshot from the voter's last run used to pass, however old. Now the leader tells every voter, once a second, which committed entry each has synced. A disk that lacks its entry is suspect, and two such make every node answer. That costs each voter one small sync a second.
-- **Tests:** `so_they_do_if_two_are_snapshots_that_lack_…`, which failed without that, and `known_n771_…`.
+- **Fix:** without a proven majority, [every voter must answer](../one-rule-for-recovery.md). That also fixes N940, where the two disks had damaged last writes.
+- **Cost:** a power cut that a voter does not survive needs a vouch.
+- **Tests:** `so_they_do_if_two_are_snapshots_…`, `two_holders_whose_last_writes_are_damaged_…`, and the simulator's `Casualties`.
 
-## Why the rest cannot be closed
+## Why the log cannot also resume unattended
 
 Call the voters A to E. D, E and one holder of each shard share a zone.
 

@@ -71,7 +71,7 @@ enum Command {
     Reorg(reorg::Args),
     /// Shut a node's key or the operator's out of a running cluster, and reissue it
     Revoke(revoke::Args),
-    /// Tell waiting voters that nothing out of reach is newer than their disks. If it is, the log forks
+    /// Show whom the log waits for, or have it go on without them. What only they have is then lost
     Vouch(vouch::Args),
     /// Rebuild a stopped cluster that has lost disks, from the archive and the surviving disks
     Restore(restore::Args),

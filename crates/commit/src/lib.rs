@@ -8,10 +8,13 @@
 //! a stream closes only after a [`Survey`] has stopped it and the ledger has all that may be chosen. So every chosen item
 //! reaches the ledger before any takeover, reorg or change of voters. A [`Lease`] keeps its receipt from outliving a reorg.
 //!
+//! An [`Inquiry`] decides whether those that answered a survey, or a start, are enough.
+//!
 //! `journal/stream.md` has the argument.
 
 mod acceptor;
 mod evidence;
+mod inquiry;
 mod learner;
 mod lease;
 #[cfg(test)]
@@ -23,6 +26,7 @@ mod writer;
 
 pub use acceptor::{Acceptor, AcceptorEffect, AcceptorInput, Echo};
 pub use evidence::Evidence;
+pub use inquiry::{Inquiry, Risk, Verdict, Witness};
 pub use learner::{Ack, Learner, Lost};
 pub use lease::Lease;
 pub use store::{Record, Store};

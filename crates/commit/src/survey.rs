@@ -6,7 +6,7 @@
 //! A survey that stops the stream then [closes](crate::Register::close) it, for a takeover, a reorg, a restart or a change
 //! of voters. One that does not has found a place past every receipt, as a linearizable read needs.
 
-use crate::{Evidence, Place, Process, Stream, StreamId, Voter, majority, planted};
+use crate::{Evidence, Inquiry, Place, Process, Stream, StreamId, Verdict, Voter, Witness};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -58,31 +58,50 @@ impl Survey {
         self.tails.insert(voter, tail);
     }
 
-    pub fn silent(&self) -> impl Iterator<Item = Voter> {
-        self.stream.members.keys().copied().filter(|voter| !self.tails.contains_key(voter))
+    /// A stopped member's answer stays true, so it stands in for one that is now silent or has less.
+    pub fn absorb(&mut self, earlier: &Self) {
+        assert!(self.stream == earlier.stream && earlier.stops, "those answers may be out of date");
+        for (voter, tail) in &earlier.tails {
+            self.tails.entry(*voter).and_modify(|own| *own = *tail.max(own)).or_insert(*tail);
+        }
     }
 
-    /// `None` while the voters that have not answered could have an item that the others lack or have forgotten.
+    /// The ledger is at `logged`, and each witness has seen the items before its place chosen.
+    pub fn inquiry<N: Clone>(
+        &self,
+        name: impl Fn(Voter) -> N,
+        logged: Place,
+        witnesses: impl IntoIterator<Item = (N, Place)>,
+    ) -> Inquiry<N> {
+        let shown = |voter: &Voter| (name(*voter), self.tails.get(voter).map(|tail| tail.evidence));
+        let mut inquiry = Inquiry::of_voters(self.stream.members.keys().map(shown));
+        // Beside a proven majority, a witness that is ahead has heard of a later stream.
+        if !inquiry.is_proven() {
+            let reached = self.longest().end.max(logged);
+            let ahead =
+                witnesses.into_iter().filter(|(_, seen)| seen.shares_run_with(reached) && *seen > reached);
+            inquiry.witnesses.extend(ahead.map(|(name, _)| (name, Witness::Ahead)));
+        }
+        inquiry
+    }
+
+    /// Of the members alone.
+    fn verdict(&self) -> Verdict<Voter> {
+        self.inquiry(|voter| voter, Place::default(), []).verdict(|_| false)
+    }
+
+    /// Whether no further answer is needed.
+    pub fn is_over(&self) -> bool {
+        !matches!(self.verdict(), Verdict::Wait(_))
+    }
+
+    /// `None` while some voter could have an item that the others lack, or most may have forgotten one.
     pub fn finding(&self) -> Option<Finding> {
-        let (voters, evidence) = (self.stream.members.len(), self.tails.values().map(|tail| tail.evidence));
-        let is_enough = self.tails.len() == voters
-            || Evidence::is_intact(evidence, voters)
-            || planted!(SmallSurvey) && self.tails.len() + 1 >= majority(voters);
-        is_enough.then(|| self.longest())
+        (self.verdict() == Verdict::Serve).then(|| self.longest())
     }
 
-    /// Whether the finding would hold however many of the other disks were old.
-    pub fn is_proven(&self) -> bool {
-        let proven = self.tails.values().filter(|tail| tail.evidence == Evidence::Proven);
-        proven.count() >= majority(self.stream.members.len())
-    }
-
-    /// On the operator's word, any majority will do. Receipts may be lost, so the log must then begin a new branch.
-    pub fn vouched_finding(&self) -> Option<Finding> {
-        (self.tails.len() >= majority(self.stream.members.len())).then(|| self.longest())
-    }
-
-    fn longest(&self) -> Finding {
+    /// Of the tails that it has heard. Only an [`Inquiry`] can say what that is worth.
+    pub fn longest(&self) -> Finding {
         let end = self.tails.values().map(|tail| tail.end).max().unwrap_or_default();
         let holders = self.tails.iter().filter(|(_, tail)| tail.end == end).map(|(voter, _)| *voter);
         Finding { end, holders: holders.collect() }

@@ -17,7 +17,7 @@ use crate::{
     server::{Archive, Halt, Host, Tuning, offline, run_on},
 };
 use bytes::Bytes;
-use flotilla_log::LogClient;
+use flotilla_log::{LogClient, Status, Unserved};
 use flotilla_net::{
     Caller,
     control::Probe,
@@ -89,6 +89,13 @@ impl TestLog {
             }
         }
         panic!("the log elected no leader");
+    }
+
+    /// Returns once the log serves without those that are named.
+    pub async fn vouch(&self, without: &[&str]) -> Result<Status, Unserved> {
+        let nodes =
+            Vec::from_iter(self.nodes.cluster.with_role(Role::Log).map(|it| self.nodes.operator().peer(it)));
+        self.operator().vouch(&nodes, &without.iter().map(|it| it.to_string()).collect()).await
     }
 
     pub fn start_node(&mut self, name: &str) {

@@ -24,13 +24,13 @@ pub use body::MAX_FRAME_BYTES;
 pub use bookmark::keep_bookmark;
 pub use client::{
     AppendError, Appender, Change, ChangeError, Confirmed, Follower, LogClient, LogError, OtherHistory,
-    RecordReader, Select,
+    RecordReader, Select, Unserved,
 };
 pub use ledger::{Rejection, SlotInfo, Status, Unverified};
 pub use members::{Dismissal, attend};
 pub use messages::{
     AnswerFor, CheckArchives, GetFinalHeader, GetFinalSlot, GetProgress, LogNodes, Progress, Reached,
-    Release, Releases, Vouch, Work, Workload, execution_cost,
+    Release, Releases, Work, Workload, execution_cost,
 };
 pub use time::{NetworkTime, date};
 

@@ -27,6 +27,10 @@ pub enum Bug {
     ChosenWithoutBody,
     /// The leader closes a stream without taking its members' tails.
     ClosedWithoutTail,
+    /// A voter keeps what it salvaged of a stream, whatever disks answered then and have been put back since.
+    StaleSalvage,
+    /// It keeps only the last word of each witness, which may be from a client that follows no stream.
+    ForgottenWitness,
     /// Reads go by the ledger alone.
     ReadBehindStream,
     /// The log takes a deposed builder's frames.

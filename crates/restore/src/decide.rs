@@ -7,6 +7,7 @@ use crate::{
     tree::{Gap, Path, Point, Tree, only},
 };
 use flotilla_chain::{Soundness, snapshot_sources};
+use flotilla_commit::Place;
 use flotilla_protocol::{Shard, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -52,6 +53,8 @@ pub struct Evidence {
     /// By the node's name, or by each disk's if it has several. Nothing shows which of those it will run on, so each is
     /// a witness, but what only one has is not counted on to stay.
     pub disks: BTreeMap<String, Holdings>,
+    /// By the same names, how far each voter's disk has come, with what it accepted in an open stream.
+    pub places: BTreeMap<String, Place>,
     /// Of the history that the last restore kept. Merged archives can have several.
     pub restores: Vec<Mark>,
     /// Oldest first.
@@ -253,8 +256,10 @@ impl Evidence {
         let can_join = |other: &VoterLog| other.id == log.id || other.id == 0 && !other.has_served;
         let fits = |disk: &Holdings| is_on_path(disk) && disk.log.as_ref().is_none_or(can_join);
         let is_left = |frame| self.some_node(|it| it.frames.contains(frame) && !it.is_damaged && fits(it));
-        let is_intact =
-            log.sealed >= seen && path.tip.slot >= self.newest_of(path) && log.needs.iter().all(is_left);
+        let is_intact = log.sealed >= seen
+            && path.tip.slot >= self.newest_of(path)
+            && log.needs.iter().all(is_left)
+            && !self.strands_receipts(log, fits);
         is_intact.then(|| Choice {
             end: path.tip,
             tip: path.tip,
@@ -263,6 +268,22 @@ impl Evidence {
             misfits: self.nodes_where(|disk| !fits(disk)),
             losses: Vec::new(),
         })
+    }
+
+    /// Whether, of the disks that fit, only one that this log will not hear from has the newest receipts.
+    fn strands_receipts(&self, log: &VoterLog, fits: impl Fn(&Holdings) -> bool) -> bool {
+        let place_of = |name| self.places.get(name).map(|place| (place.branch, *place));
+        let mut heard = BTreeMap::new();
+        for (name, disk) in
+            self.disks.iter().filter(|(name, _)| log.voters.iter().any(|it| it == node_of(name)))
+        {
+            // Nothing shows which of its disks a node will run on.
+            let place = place_of(name).filter(|_| fits(disk) && !disk.is_damaged);
+            heard.entry(node_of(name)).and_modify(|least| *least = place.min(*least)).or_insert(place);
+        }
+        let furthest =
+            self.disks.iter().filter(|(_, disk)| fits(disk)).filter_map(|(name, _)| place_of(name));
+        furthest.max() > heard.into_values().max().flatten()
     }
 
     /// The newest slot that may have been final in this history. A damaged record that is past every tip may be anyone's.

@@ -13,6 +13,8 @@ use flotilla_archive::{ArchiveError, Finding};
 use flotilla_chain::{
     check_newest_of_snapshot, snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources,
 };
+use flotilla_commit::Ledger as _;
+use flotilla_log::ledger::Ledger;
 use flotilla_protocol::{Branch, RecordHash, RecordHeader, Shard, Slot, SlotInfo, cluster::Cluster};
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use indicatif::ProgressBar;
@@ -72,7 +74,7 @@ impl<'a> Survey<'a> {
         listed: Vec<BTreeSet<Slot>>,
         may_skim: bool,
     ) -> Result<Self> {
-        let (mut notable, evidence) = outline(cluster, round, &listed, consent);
+        let (mut notable, evidence) = outline(cluster, round, &listed, consent)?;
         let mut snapshots = list_snapshots(round, &evidence.shards).await?;
         let mut slots = BTreeSet::from_iter(listed.iter().flatten().chain(&notable).copied());
         notable.extend(evidence.tree.ends().iter().chain(snapshots.keys()));
@@ -379,7 +381,7 @@ fn outline(
     round: &Round,
     listed: &[BTreeSet<Slot>],
     consent: Consent,
-) -> (BTreeSet<Slot>, Evidence) {
+) -> Result<(BTreeSet<Slot>, Evidence)> {
     let disks =
         BTreeMap::from_iter(round.inventories.iter().map(|(node, it)| (node.clone(), it.holdings.clone())));
     let mut slots = BTreeSet::from_iter(round.inventories.values().flat_map(|it| it.pieces.keys().copied()));
@@ -397,10 +399,16 @@ fn outline(
     let chains = cluster.params.all_chains().iter();
     let shards = chains.flat_map(|chain| Shard::all(chain, cluster.shard_bits(chain))).collect();
     let (snapshots, newest_archived) = (BTreeMap::new(), round.newest_archived);
-    (
+    let mut places = BTreeMap::new();
+    for (disk, ledger) in round.inventories.iter().filter_map(|(disk, it)| Some((disk, it.ledger.as_ref()?)))
+    {
+        places.insert(disk.clone(), Ledger::decode(ledger)?.place());
+    }
+    let unread_anchors = Vec::new();
+    Ok((
         slots,
-        Evidence { tree, disks, restores, snapshots, shards, newest_archived, unread_anchors: Vec::new() },
-    )
+        Evidence { tree, disks, places, restores, snapshots, shards, newest_archived, unread_anchors },
+    ))
 }
 
 /// By slot, each snapshot's shard and name, and the first record that it needs.

@@ -6,6 +6,7 @@ use crate::{
     tree::{Point, Sources, Tree},
 };
 use alloy_primitives::B256;
+use flotilla_commit::Place;
 use flotilla_log::ledger::History;
 use flotilla_protocol::{Branch, Chain, Params, RecordHeader, Shard, Slot, SlotInfo};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -68,6 +69,7 @@ struct Mix {
     records: Vec<(Point, SlotInfo, Sources)>,
     disks: BTreeMap<String, Holdings>,
     snapshots: Vec<Point>,
+    places: BTreeMap<String, Place>,
     restores: Vec<Mark>,
     /// The history whose anchors the archive has.
     anchored: Option<Line>,
@@ -137,6 +139,7 @@ impl Mix {
         Evidence {
             tree,
             disks: self.disks.clone(),
+            places: self.places.clone(),
             restores: self.restores.clone(),
             snapshots: [(shard(), snapshots)].into(),
             shards: vec![shard()],
@@ -352,6 +355,25 @@ fn a_log_goes_on_only_if_it_has_all_that_any_disk_saw_and_its_frames_are_left() 
     assert_eq!(decide(&|mix| mix.disks.get_mut("log-0").unwrap().frames.clear()).unwrap(), new_log);
     let without_the_stale = (Some("log-0".into()), vec!["log-1".into()]);
     assert_eq!(decide(&|mix| _ = mix.voter("log-1", 0, &line, 3)).unwrap(), without_the_stale);
+}
+
+#[test]
+fn nor_if_only_a_disk_that_cannot_start_has_the_newest_receipts() {
+    let line = given_up_and_live().1;
+    for (frames, is_damaged, goes_on) in [(5, true, false), (5, false, true), (3, true, true)] {
+        let mut mix = Mix::default();
+        mix.archive(0, &line, 1..=20);
+        for (name, index) in [("log-0", 3), ("log-1", frames)] {
+            let disk = mix.voter(name, 7, &line, 20);
+            disk.log.as_mut().unwrap().voters = vec!["log-0".into(), "log-1".into()];
+            disk.is_damaged = is_damaged && name == "log-1";
+            mix.places.insert(name.into(), Place { slot: 23, index, ..Place::default() });
+        }
+        match mix.decide(PLAIN) {
+            Err(Refusal::NotBehind(..)) => assert!(goes_on, "{frames} frames"),
+            choice => assert!(choice.unwrap().intact.is_none() && !goes_on, "{frames} frames"),
+        }
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod ambush;
 mod changes;
 mod finale;
+mod recovery;
 
 pub use finale::Finale;
 

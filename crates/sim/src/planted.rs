@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use flotilla_probe::Bug::{self, *};
 
-const ALL: [Bug; 14] = [
+const ALL: [Bug; 16] = [
     MissingSync,
     MissingNameSync,
     EarlyEntryAck,
@@ -13,6 +13,8 @@ const ALL: [Bug; 14] = [
     ChosenWithoutRecord,
     ChosenWithoutBody,
     ClosedWithoutTail,
+    StaleSalvage,
+    ForgottenWitness,
     ReadBehindStream,
     NoFencing,
     StaleConfirmation,

@@ -5,7 +5,6 @@ use super::{
     nemesis::{Finale, Kind, Plot, Script},
     os::Hardware,
 };
-use clap::ValueEnum;
 use flotilla_load::{Workload, workload::Target};
 use flotilla_log_server::server::Tuning;
 use flotilla_net::testing::specs;
@@ -185,7 +184,7 @@ impl Scenario {
         let mut operator = Random::seed_from_u64(seed.rotate_left(16) ^ 1);
         let index_slots = pick(&mut operator, &[2, 8, flotilla_chain::INDEX_SLOTS]);
         let has_operator = operator.random_ratio(1, 3);
-        let drawn = (pick(&mut operator.clone(), Finale::value_variants()), LOAD_SECONDS);
+        let drawn = (pick(&mut operator.clone(), &Finale::DRAWN), LOAD_SECONDS);
         let finale = finale((!has_operator && seed.is_multiple_of(2)).then_some(drawn));
         let operator = has_operator.then_some(operator);
         let seconds = finale.map_or(LOAD_SECONDS, |(_, at)| at.max(SURGE.start) + FINALE_SECONDS);

@@ -5,9 +5,16 @@
 use std::process::Command;
 
 fn assert_caught(bug: &str, failure: &str) {
+    assert_caught_with(&[], bug, failure);
+}
+
+fn assert_caught_with(twists: &[&str], bug: &str, failure: &str) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_flotilla-sim"));
-    let output =
-        command.args(["0..128", "--jobs", "3", "--plant", bug, "--until", failure]).output().unwrap();
+    let output = command
+        .args(["0..128", "--jobs", "3", "--plant", bug, "--until", failure])
+        .args(twists)
+        .output()
+        .unwrap();
     let summary = String::from_utf8(output.stdout).unwrap();
     assert!(summary.contains(&format!("FAILED {failure}")), "{summary}");
 }
@@ -43,6 +50,16 @@ fn a_streams_early_acknowledgement_is_caught() {
 #[test]
 fn a_stream_that_closes_without_its_tail_is_caught() {
     assert_caught("ClosedWithoutTail", "left-in-stream");
+}
+
+#[test]
+fn a_tail_that_is_lost_when_disks_are_put_back_is_caught() {
+    assert_caught_with(&["--finale", "PutBack"], "StaleSalvage", "left-in-stream");
+}
+
+#[test]
+fn a_forgotten_witness_is_caught() {
+    assert_caught_with(&["--finale", "Witnessed"], "ForgottenWitness", "served-past-a-witness");
 }
 
 #[test]

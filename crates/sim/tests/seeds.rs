@@ -48,6 +48,14 @@ fn promises_hold_while_frames_are_drafted_side_by_side() {
     assert!(has_passed && summary.contains("frames ahead 2"), "{summary}");
 }
 
+#[test]
+fn the_manuals_steps_lose_no_receipt_that_is_only_in_tails() {
+    for finale in ["PutBack", "Witnessed", "Vouched", "Replacements"] {
+        let (has_passed, summary) = simulate(&["0..4", "--jobs", "2", "--finale", finale]);
+        assert!(has_passed, "{finale}: {summary}");
+    }
+}
+
 /// Fails with the bug's id if any of a few seeds that provoke it shows this violation.
 fn assert_not_shown(bug: &str, violation: &str) {
     let (has_passed, summary) = simulate(&["0..4", "--provoke", bug]);

@@ -44,6 +44,20 @@ pub fn assert_waits_for(cluster: &Cluster, what: &str) {
     });
 }
 
+/// Names those that `vouch` lists, until it lists no more.
+pub fn vouch_as_advised(cluster: &Cluster) {
+    let mut advice = exits(1, &mut cluster.command(&["vouch"]));
+    for _ in 0..3 {
+        let (_, names) = advice.rsplit_once("--without ").unwrap_or_else(|| panic!("{advice}"));
+        let output = cluster.command(&["vouch", "--without", names.trim()]).output().unwrap();
+        if output.status.success() {
+            return;
+        }
+        advice = String::from_utf8(output.stderr).unwrap();
+    }
+    panic!("{advice}");
+}
+
 fn pay(cluster: &Cluster, nonce: u64) {
     let signed = payment(0, nonce, 1, 1);
     until("it has a receipt", || cluster.gateway(0).offer(&signed));
@@ -88,7 +102,7 @@ fn voters_from_backups_wait_for_the_nodes_that_shards_have_moved_to() {
     drop(holders);
     let _voters = start(&cluster, &VOTERS);
     assert_waits_for(&cluster, "a chain node that has shard");
-    exits(0, &mut cluster.command(&["vouch"]));
+    vouch_as_advised(&cluster);
 }
 
 #[tokio::main]
@@ -110,5 +124,5 @@ fn emptied_voters_wait_though_every_builder_that_they_know_was_removed() {
 
     let _running = [start(&cluster, &VOTERS), start(&cluster, &["chain-0", "chain-1", "builder-1"])];
     assert_waits_for(&cluster, "before most voters' disks were emptied");
-    exits(0, &mut cluster.command(&["vouch"]));
+    vouch_as_advised(&cluster);
 }

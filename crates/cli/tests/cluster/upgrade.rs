@@ -69,6 +69,17 @@ fn settle_in(dir: &Path) {
     flotilla_net::write_keys(&dir.join("keys"), &config.try_into::<cluster::Cluster>().unwrap()).unwrap();
 }
 
+/// Voters that know their disks for copies would begin a new branch.
+#[tokio::main]
+async fn pass_as_original(dir: &Path) {
+    let config: cluster::Cluster =
+        toml::from_str(&fs::read_to_string(dir.join("config.toml")).unwrap()).unwrap();
+    for voter in config.founders() {
+        let data = dir.join("data").join(&voter.name);
+        flotilla_log_server::server::offline::pass_as_original(&config, &data).await.unwrap();
+    }
+}
+
 /// A later release may add fields.
 fn includes(new: &Value, old: &Value) -> bool {
     match (new, old) {
@@ -114,6 +125,9 @@ fn resume(release: &Release) {
     let dir = cluster.dir.path().to_owned();
     unpack(release, &dir);
     settle_in(&dir);
+    if release.rules >= Rules::V6 {
+        pass_as_original(&dir);
+    }
     cluster.resume(&["--vouch-time"]);
     let gateway = cluster.gateway(0);
     assert_answers_as_before(release, &dir, &gateway);

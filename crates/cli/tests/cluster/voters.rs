@@ -23,7 +23,7 @@ fn after_a_full_stop_the_log_waits_for_a_holder_of_each_shard_or_the_operators_w
         assert!(!status.status.success(), "the log serves");
         String::from_utf8(status.stderr).unwrap().contains("waits for chain-0, chain-1").then_some(())
     });
-    exits(0, &mut cluster.command(&["vouch"]));
+    crate::replaced::vouch_as_advised(&cluster);
     running.extend(holders.iter().filter(|node| node.name != "chain-1").map(Restarted::once_stopped));
     let gateway = cluster.gateway(0);
     let is_ready = |node: &Value| node["state"] == "ready" || node["name"] == "chain-1";

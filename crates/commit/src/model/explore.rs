@@ -241,7 +241,7 @@ fn each_planted_bug_is_found() {
         (Bug::SmallQuorum, PLAIN, FEW),
         (Bug::MixedStreams, REOPENING, FEW),
         (Bug::SmallSurvey, PLAIN, MISSED),
-        (Bug::NoneToSpare, POWER_CUT, MISSED),
+        (Bug::TrustedOriginals, POWER_CUT, MISSED),
         (Bug::TailNotCopied, PLAIN, LOST),
         (Bug::OpenChange, CHANGE, FEW),
     ];

@@ -42,8 +42,8 @@ pub enum Bug {
     StaleConfirmation,
     /// A survey waits for one answer too few.
     SmallSurvey,
-    /// It takes a bare majority of original disks for enough.
-    NoneToSpare,
+    /// It takes a majority of original disks for enough.
+    TrustedOriginals,
     /// The ledger closes a stream whose tail it lacks.
     TailNotCopied,
     /// It takes an item from a stream that has closed.

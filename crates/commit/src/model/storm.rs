@@ -177,7 +177,8 @@ impl Storm {
             survey.hear(voter, tail);
             tails.push((voter, tail));
         }
-        let holder = self.world.nodes[survey.finding().ok_or("no finding")?.holders[0] as usize].clone();
+        survey.is_over().then_some(()).ok_or("no finding")?;
+        let holder = self.world.nodes[survey.longest().holders[0] as usize].clone();
         for frame in holder.acceptor.store().items(id, self.world.book.place()) {
             self.act(Action::Take(id, *frame))?;
         }

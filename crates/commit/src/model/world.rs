@@ -8,10 +8,7 @@ use crate::{
     Acceptor, AcceptorEffect, AcceptorInput, Ack, Echo, Evidence, Item, Learner, Ledger, Record, Store,
     Stream, StreamId, Survey, Tail, Voter, majority, planted,
 };
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 #[derive(Clone, Debug, PartialEq, Hash)]
 pub struct Node {
@@ -71,8 +68,8 @@ pub struct World {
     synced: BTreeSet<(StreamId, Frame, Voter)>,
     /// What some learner may have given, and the ledger lacks.
     pub receipts: BTreeSet<(StreamId, Frame)>,
-    /// The disks that have gone back since the last stream opened, and whether that shows.
-    old: BTreeMap<Voter, bool>,
+    /// The disks that have gone back since the last stream opened.
+    old: BTreeSet<Voter>,
 }
 
 impl World {
@@ -121,7 +118,7 @@ impl World {
             Action::Close(id, tails) => {
                 let (mut survey, mut book) = (self.survey(id, true), Book::clone(&self.book));
                 tails.into_iter().for_each(|(voter, tail)| survey.hear(voter, tail));
-                book.register.close(id, survey.finding()?.end, book.tip.0);
+                book.register.close(id, survey.is_over().then(|| survey.longest().end)?, book.tip.0);
                 (book != *self.book).then(|| self.book = book.into())?;
                 self.tails.clear();
             }
@@ -209,10 +206,10 @@ impl World {
         };
         if kept.is_some() {
             let mut old = self.old.clone();
-            *old.entry(before.voter).or_insert(true) &= evidence == Evidence::Suspect;
+            old.insert(before.voter);
             let voters = self.streams.last().map_or(0, |stream| stream.members.len());
             let is_minority = old.len() + majority(voters) <= voters;
-            (is_minority && (old.len() == 1 || old.values().all(|shows| *shows))).then(|| self.old = old)?;
+            is_minority.then(|| self.old = old)?;
         }
         let (mut disk, mut store) =
             (before.disk[..kept.unwrap_or(before.disk.len())].to_vec(), Store::default());
@@ -254,7 +251,7 @@ impl World {
         for (voter, tail) in Vec::from_iter(stop.questions().map(tail)) {
             stop.hear(voter, tail);
         }
-        let Some(whole) = stop.finding() else { return Some("no survey can end") };
+        let Some(whole) = stop.is_over().then(|| stop.longest()) else { return Some("no survey can end") };
         let reaches = |holder: &Voter| {
             let mut book = Book::clone(&self.book);
             let store = self.nodes[*holder as usize].acceptor.store();

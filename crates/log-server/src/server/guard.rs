@@ -5,8 +5,8 @@
 //! what they saw, and the voters' newest log has all of it. The voter stops if the log is behind, however late it
 //! learns that.
 //!
-//! If the voters' disks are [intact](super::raft::Evidence), one holder of each shard is witness enough. Otherwise the
-//! same hand may have set back any other disk, so every voter, archive, holder, builder, verifier and gateway must answer.
+//! This gathers the answers, and an [`Inquiry`] judges them, with the tails of a stream that is open. One holder of each
+//! shard is needed. Every other archive, holder, builder, verifier and gateway is a spare witness.
 //!
 //! An old log and an old config name old witnesses. One that has left, or has given its shards away, shows nothing.
 
@@ -17,32 +17,25 @@ use super::{
     raft::is_empty,
     reach::{GetHeld, Held},
     revocations::forgotten,
+    stream::Ending,
     trust::Doubts,
     voter::Voter,
 };
+use flotilla_commit::{Inquiry, Risk, Verdict, Witness};
 use flotilla_log::{
     ledger::Ledger,
-    messages::{GetProgress, GetReach, NotLeader, Progress, Reach},
+    messages::{Awaited, GetProgress, GetReach, NotLeader, Progress, Reach, Stake},
     roster::swap_hints,
 };
 use flotilla_net::{Node, Peer, Revocations, control::ListRevoked};
-use flotilla_protocol::{Holder, LogIndex, RecordHash, RecordHeader, Shard, Slot};
+use flotilla_protocol::{Branch, Holder, LogIndex, RecordHash, RecordHeader, Shard, Slot};
 use futures::{
     FutureExt, StreamExt,
     future::{join, join_all, select_ok, try_join, try_join4},
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use std::{
-    collections::BTreeMap,
-    pin::pin,
-    slice,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, pin::pin, slice, sync::Arc, time::Duration};
 use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
@@ -57,6 +50,18 @@ const ASK_TIMEOUT: Duration = Duration::from_millis(500);
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const SLOW_RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// The name that excuses the archives.
+const ARCHIVE: &str = "archive";
+
+/// A witness that holds the log back, and why.
+type Objection = (Awaited, Witness);
+
+/// What the voters have said in a doubt.
+struct Poll {
+    inquiry: Inquiry<Awaited>,
+    newest: Held,
+}
 
 /// What has been heard from outside the log.
 #[derive(Clone, Default)]
@@ -78,10 +83,6 @@ pub(super) struct Guard<'a> {
     config_age: ConfigAge,
     /// By name, the voters' newest entries, as heard since the last doubt was raised.
     lasts: Mutex<BTreeMap<String, Held>>,
-    /// On the operator's word, the last comparison left out a voter that may have newer entries.
-    has_passed_over: AtomicBool,
-    /// The last comparison was with the log of voters whose disks are intact.
-    is_intact: AtomicBool,
 }
 
 impl<'a> Guard<'a> {
@@ -94,8 +95,6 @@ impl<'a> Guard<'a> {
             has_started: host.has_started,
             config_age: ConfigAge::new(host.disk.clone(), &node.net.roster.first_placement()),
             lasts: Mutex::default(),
-            has_passed_over: false.into(),
-            is_intact: false.into(),
         }
     }
 
@@ -202,13 +201,18 @@ impl<'a> Guard<'a> {
 
     /// An answer that is newer than anything heard before this call.
     async fn reach(&self, request: &GetReach) -> Reach {
+        self.poll(request).await.0
+    }
+
+    /// The same, with what the voters said if there is a doubt.
+    async fn poll(&self, request: &GetReach) -> (Reach, Option<Poll>) {
         loop {
-            let reach = match self.is_in_doubt() {
-                true => self.ask_voters(request).await,
-                false => self.ask_leader(request).await,
+            let answer = match self.is_in_doubt() {
+                true => self.ask_voters(request).await.map(|(reach, poll)| (reach, Some(poll))),
+                false => self.ask_leader(request).await.map(|reach| (reach, None)),
             };
-            match reach {
-                Some(reach) => return reach,
+            match answer {
+                Some(answer) => return answer,
                 None => sleep(RETRY_PAUSE).await,
             }
         }
@@ -222,8 +226,8 @@ impl<'a> Guard<'a> {
         select_ok(self.voter.rejoin.candidates().into_iter().map(ask)).await.ok().map(|(reach, _)| reach)
     }
 
-    /// The newest log of a quorum, unless a silent voter may have newer commits and the operator has not vouched.
-    async fn ask_voters(&self, GetReach { slots, followers }: &GetReach) -> Option<Reach> {
+    /// The newest log of a quorum, unless a silent voter may have newer commits and is not excused.
+    async fn ask_voters(&self, GetReach { slots, followers }: &GetReach) -> Option<(Reach, Poll)> {
         let request = GetHeld(GetReach { slots: slots.clone(), followers: followers.clone() });
         let (members, peers) = (self.voter.rejoin.configuration(), self.voter.rejoin.voters());
         let ask = |peer: Peer| {
@@ -231,30 +235,44 @@ impl<'a> Guard<'a> {
             async move { Some((peer.name().to_owned(), peer.call(request, REPLAY_TIMEOUT).await.ok()??)) }
         };
         let (mut asking, mut logs) =
-            (FuturesUnordered::from_iter(peers.clone().into_iter().map(ask)), BTreeMap::new());
-        // Intact voters have every commit, and a dead one would cost each comparison the whole timeout.
+            (FuturesUnordered::from_iter(peers.into_iter().map(ask)), BTreeMap::<_, (Held, _)>::new());
+        // Proven voters have every commit, and a dead one would cost each comparison the whole timeout.
         while let Some(answer) = asking.next().await {
             logs.extend(answer);
-            if members.is_intact(logs.values().map(|(held, _)| held.evidence)) {
+            if members.inquiry(|name| logs.get(name)?.0.evidence()).is_proven() {
                 break;
             }
         }
         let mut lasts = self.lasts.lock();
-        lasts.extend(logs.iter().map(|(name, (held, _))| (name.clone(), *held)));
-        let silent = Vec::from_iter(peers.iter().map(Peer::name).filter(|name| !logs.contains_key(*name)));
-        let is_quorum = logs.len() > silent.len();
+        let sure = logs.iter().filter(|(_, (held, _))| held.evidence().is_some());
+        lasts.extend(sure.map(|(name, (held, _))| (name.clone(), held.clone())));
+        let running = Vec::from_iter(logs.keys().cloned());
         let (newest, reach) = logs.into_values().max_by_key(|(held, reach)| (held.last, reach.is_trusted))?;
-        let covered = |name: &str| lasts.get(name).filter(|held| held.last <= newest.last);
-        let is_intact =
-            members.is_intact(peers.iter().filter_map(|peer| Some(covered(peer.name())?.evidence)));
-        let is_whole = is_intact || silent.iter().all(|name| covered(name).is_some());
-        if is_quorum && (is_whole || self.voter.trust.get().vouched) {
-            self.has_passed_over.store(!is_whole, Relaxed);
-            self.is_intact.store(is_intact, Relaxed);
-            return Some(reach);
+        let inquiry = members.inquiry(|name| lasts.get(name).filter(|it| it.last <= newest.last)?.evidence());
+        let is_excused = |it: &Awaited| self.voter.trust.excuses.cover(it);
+        if running.len() >= members.quorum() && !inquiry.lacks_voters(is_excused) {
+            return Some((reach, Poll { inquiry, newest }));
         }
-        self.voter.trust.wait_for(&silent.join(", "));
+        let unheard = inquiry.voters.into_iter().filter(|(_, shown)| shown.is_none()).map(|(it, _)| it);
+        let (starting, silent): (Vec<_>, Vec<_>) = unheard.partition(|it| running.contains(&it.name));
+        match starting.first() {
+            // It may yet make a proven majority, and says itself whom it needs.
+            Some(Awaited { name, .. }) => self.voter.trust.hold(format!("{name} has yet to finish starting")),
+            None => self.voter.trust.wait_for(silent),
+        }
         None
+    }
+
+    /// On the voters' logs, the tails of the newest one's stream, and the witnesses of both.
+    async fn verdict(&self, Poll { inquiry, newest }: Poll, witnesses: Vec<Objection>) -> Verdict<Awaited> {
+        let (nodes, mut tails) = (self.voter.rejoin.configuration().nodes, None);
+        if let Some((stream, logged)) = newest.stream {
+            let peer = |id| Some(self.voter.log.0.contacts.peer(nodes.get(id as usize)?));
+            tails = Some(Ending::find(self.voter, stream, logged, peer, &[]).await.inquiry);
+        }
+        let is_excused = |it: &Awaited| self.voter.trust.excuses.cover(it);
+        let verdict = Inquiry { witnesses, ..inquiry }.verdict(is_excused);
+        verdict.and(tails.map_or(Verdict::Serve, |it| it.verdict(is_excused)))
     }
 
     async fn judge(
@@ -275,9 +293,7 @@ impl<'a> Guard<'a> {
                 slots: all.map(|progress| progress.newest_final.0).collect(),
                 followers: if is_in_doubt { trust.followers() } else { BTreeMap::new() },
             };
-            let reach = self.reach(&request).await;
-            let (has_passed_over, is_intact) =
-                (self.has_passed_over.load(Relaxed), self.is_intact.load(Relaxed));
+            let (reach, poll) = self.poll(&request).await;
             if let Some((slot, name)) =
                 heard.chain_nodes.iter().map(|(name, it)| (it.newest_final.0, name)).max()
             {
@@ -285,70 +301,84 @@ impl<'a> Guard<'a> {
             }
             if let Some(loss) = &reach.loss {
                 trust.lose(loss.clone());
-            } else if is_in_doubt {
-                let mut missing = Self::missing(holders, &heard, &reach, is_intact);
+            } else if let Some(poll) = poll.filter(|_| is_in_doubt) {
+                let mut missing = Self::missing(holders, &heard, &reach);
                 unlisted.retain(|name, _| !reach.retired.contains(name));
-                missing.extend(self.silent_newcomers(&reach, &heard, &unlisted).await);
+                let newcomers = self.silent_newcomers(&reach, &heard, &unlisted).await;
+                missing.extend(newcomers.iter().map(|name| silent(name, Witness::Needed)));
                 for (name, progress) in &unlisted {
                     check_covers(&reach, progress.newest_final.0, name)?;
                     missing.extend(Self::objection(name, progress, &reach));
                 }
-                if !is_intact && self.has_chain_nodes && reach.has_served() {
+                if self.has_chain_nodes && reach.has_served() {
                     let keepers = reach.bookmark_keepers(&self.node.net.roster, &self.node.net.revoked.get());
-                    missing.extend(keepers.into_iter().filter(|name| !unlisted.contains_key(name)));
+                    let keepers = keepers.iter().filter(|name| !unlisted.contains_key(*name));
+                    missing.extend(keepers.map(|name| silent(name, Witness::Spare)));
                 }
                 if reach.sealed.is_none() {
-                    missing.extend(forgotten(self.voter, self.node, &heard.revocations).await);
+                    let forgotten = forgotten(self.voter, self.node, &heard.revocations).await;
+                    missing.extend(forgotten.into_iter().map(|it| (it, Witness::Needed)));
                 }
                 let is_emptied = doubts.iter().any(|doubt| doubt.emptied);
                 if is_emptied && !reach.is_new && !self.has_disks_back(doubts) {
                     missing.extend(self.unheard_builders(&request, &reach));
                 }
                 let rival = self.rival([&heard.chain_nodes, &unlisted], &reach).await;
-                let is_vouched = trust.get().vouched && heard.archive.is_some();
                 if let Some((name, slot)) = rival {
                     trust.hold(format!(
                         "{name} has another final record for slot {slot} than the log, which no vouch overrides. Stop \
                          every node, and move the wrong directories aside or run `flotilla restore`"
                     ));
-                } else if has_listened && (missing.is_empty() || is_vouched) {
-                    if reach.is_new && self.has_started {
-                        return Err(Error::SecondGenesis);
-                    }
+                } else if has_listened {
                     let all = heard.chain_nodes.values().chain(unlisted.values());
                     let ahead = all.filter(|node| reach.lacks_sealed(node) || reach.lacks_events(node));
                     let lost_branch = ahead.map(|node| node.sealed.0.max(node.bookmark.0)).max();
-                    let may_have_lost = has_passed_over
-                        || is_emptied && is_vouched
-                        || lost_branch.is_some()
-                        || !is_intact && reach.has_served() && !missing.is_empty();
-                    // Another voter's clearing may have come meanwhile, and a leader may serve already.
-                    let branch = (doubts.iter().max_by_key(|doubt| doubt.branch_after(0)))
-                        .filter(|_| may_have_lost && self.is_in_doubt() && !reach.is_new)
-                        .map_or(0, |doubt| doubt.branch_after(lost_branch.unwrap_or(reach.branch)));
-                    trust.clear(&doubts.iter().map(|doubt| (doubt.id, branch)).collect());
-                } else if has_listened && !missing.is_empty() {
-                    trust.wait_for(&missing.join(", "));
+                    match self.verdict(poll, missing).await {
+                        Verdict::Wait(awaited) => trust.wait_for(awaited),
+                        // Even one that is excused gets one try.
+                        _ if heard.archive.is_none() => {}
+                        _ if reach.is_new && self.has_started => return Err(Error::SecondGenesis),
+                        verdict => self.clear(doubts, &verdict, &reach, lost_branch),
+                    }
                 }
-            } else if heard.chain_nodes.len() == holders.len() || news.changed().await.is_err() {
+            } else if !is_in_doubt
+                && (heard.chain_nodes.len() == holders.len() || news.changed().await.is_err())
+            {
                 return Ok(());
             }
             sleep(RETRY_PAUSE).await;
         }
     }
 
+    /// A witness may have seen a `lost_branch` that is later than the log's.
+    fn clear(&self, doubts: &Doubts, verdict: &Verdict<Awaited>, reach: &Reach, lost_branch: Option<Branch>) {
+        let may_have_lost = match verdict {
+            // The disks that a restore or an earlier release wrote all look like copies.
+            Verdict::NewBranch(Risk::Copies) => reach.has_served() && !reach.awaits_cutover,
+            Verdict::NewBranch(Risk::Excused) => !reach.is_new,
+            Verdict::Serve | Verdict::Wait(_) => false,
+        };
+        // Another voter's clearing may have come meanwhile, and a leader may serve already.
+        let branch = (doubts.iter().max_by_key(|doubt| doubt.branch_after(0)))
+            .filter(|_| may_have_lost && self.is_in_doubt())
+            .map_or(0, |doubt| doubt.branch_after(lost_branch.unwrap_or(reach.branch)));
+        self.voter.trust.clear(&doubts.iter().map(|doubt| (doubt.id, branch)).collect());
+    }
+
     /// Those that may have slots which the log lacks.
-    fn missing(holders: &[Holder], heard: &Heard, reach: &Reach, is_intact: bool) -> Vec<String> {
+    fn missing(holders: &[Holder], heard: &Heard, reach: &Reach) -> Vec<Objection> {
         let has_state =
             |holder: &&Holder| heard.chain_nodes.get(&holder.name).is_some_and(|it| !it.is_bare());
         let witnessed = Vec::from_iter(holders.iter().filter(has_state).flat_map(|it| &it.shards).copied());
-        let is_excused = |shards: &[Shard]| is_intact && shards.iter().all(|it| it.is_covered_by(&witnessed));
+        let need = |is_spare| if is_spare { Witness::Spare } else { Witness::Needed };
+        let archive = |what| Awaited { name: ARCHIVE.into(), what, stake: Stake::Witness };
         let mut missing = Vec::from_iter(match &heard.archive {
             Some(Ok(())) => None,
             // Nothing is written there until it has been compared.
-            Some(Err(_)) if is_intact && !witnessed.is_empty() => None,
-            Some(Err(error)) => Some(format!("the archive ({error})")),
-            None => Some("the archive".into()),
+            Some(Err(error)) => {
+                Some((archive(format!("the archive ({error})")), need(!witnessed.is_empty())))
+            }
+            None => Some((archive("the archive".into()), Witness::Needed)),
         });
         // A holder that has nothing may have given its shards to any node.
         let is_bare = |holder: &Holder| {
@@ -357,15 +387,19 @@ impl<'a> Guard<'a> {
         let may_have_moved = reach.finalized > 0 && holders.iter().any(is_bare);
         for Holder { name, shards, .. } in holders {
             match heard.chain_nodes.get(name) {
-                None if shards.is_empty() && !may_have_moved || is_excused(shards) => {}
-                None => missing.push(name.clone()),
+                None if shards.is_empty() && !may_have_moved => {}
+                None => {
+                    missing.push(silent(name, need(shards.iter().all(|it| it.is_covered_by(&witnessed)))))
+                }
                 Some(progress) => missing.extend(Self::objection(name, progress, reach)),
             }
         }
         // Until a slot is verified, the holders may have yet to build their shards.
         if reach.has_served() && reach.has_verified {
-            missing
-                .extend(unwitnessed(holders, is_bare).map(|shard| format!("a chain node that has {shard}")));
+            missing.extend(unwitnessed(holders, is_bare).map(|(holder, shard)| {
+                let what = format!("a chain node that has {shard}");
+                (Awaited { name: holder.name.clone(), what, stake: Stake::Witness }, Witness::Needed)
+            }));
         }
         missing
     }
@@ -407,31 +441,32 @@ impl<'a> Guard<'a> {
     }
 
     /// What the log lacks, by this node's disk.
-    fn objection(name: &str, progress: &Progress, reach: &Reach) -> Option<String> {
-        if reach.lacks_sealed(progress) {
-            return Some(format!(
-                "the voters' disks that have slot {}, which {name} saw sealed (`flotilla restore` can bring it back)",
-                progress.sealed.1
-            ));
-        }
-        reach.lacks_events(progress).then(|| {
-            format!(
-                "the voters' disks that have event number {}, which {name} saw committed",
-                progress.bookmark.1
+    fn objection(name: &str, progress: &Progress, reach: &Reach) -> Option<Objection> {
+        let ((_, slot), (_, event)) = (progress.sealed, progress.bookmark);
+        let disks = if reach.lacks_sealed(progress) {
+            Awaited::seen_by(
+                name,
+                format_args!("slot {slot}, which {name} saw sealed (`flotilla restore` can bring it back)"),
             )
-        })
+        } else if reach.lacks_events(progress) {
+            Awaited::seen_by(name, format_args!("event number {event}, which {name} saw committed"))
+        } else {
+            return None;
+        };
+        Some((disks, Witness::Ahead))
     }
 
     /// Only a builder that has kept running knows of every frame that it made.
-    fn unheard_builders(&self, heard: &GetReach, reach: &Reach) -> Vec<String> {
+    fn unheard_builders(&self, heard: &GetReach, reach: &Reach) -> Vec<Objection> {
         let unheard = match reach.all_builders(&self.node.net.roster) {
             Some(names) => names.into_iter().filter(|name| !heard.followers.contains_key(name)).collect(),
-            None => vec!["the log".to_owned()],
+            None => vec!["builders".to_owned()],
         };
-        unheard
-            .iter()
-            .map(|name| format!("{name} as it ran before most voters' disks were emptied"))
-            .collect()
+        let before = |name: String| {
+            let what = format!("{name} as it ran before most voters' disks were emptied");
+            (Awaited { name, what, stake: Stake::Seen }, Witness::Ahead)
+        };
+        unheard.into_iter().map(before).collect()
     }
 
     async fn is_other(&self, slot: Slot, hash: RecordHash, reach: &Reach) -> bool {
@@ -519,11 +554,15 @@ impl<'a> Guard<'a> {
     }
 }
 
-/// A shard of which every holder is bare.
-fn unwitnessed(holders: &[Holder], is_bare: impl Fn(&Holder) -> bool) -> Option<Shard> {
+fn silent(name: &str, witness: Witness) -> Objection {
+    (Awaited::silent(name, Stake::Witness), witness)
+}
+
+/// A shard of which every holder is bare, and one of those.
+fn unwitnessed(holders: &[Holder], is_bare: impl Fn(&Holder) -> bool) -> Option<(&Holder, Shard)> {
     let (bare, others): (Vec<_>, Vec<_>) = holders.iter().partition(|holder| is_bare(holder));
     let held = Vec::from_iter(others.into_iter().flat_map(|holder| &holder.shards).copied());
-    bare.into_iter().flat_map(|holder| &holder.shards).copied().find(|shard| !shard.is_covered_by(&held))
+    bare.into_iter().find_map(|it| Some((it, *it.shards.iter().find(|shard| !shard.is_covered_by(&held))?)))
 }
 
 /// An archived slot that was not final when the log answered, and the [archives' ends](ends_of).

@@ -7,6 +7,7 @@ mod archiver;
 mod arrivals;
 mod attendance;
 mod config_age;
+mod excuses;
 mod extracts;
 mod feed;
 mod guard;

@@ -4,7 +4,7 @@ pub use super::{revocations::ARCHIVED_REVOCATIONS, trust::unused_branch};
 
 use super::{
     Error, Halt, Tuning,
-    raft::Wal,
+    raft::{Custody, Wal},
     store::{Store, listing_key},
 };
 use crate::disk::{
@@ -42,6 +42,14 @@ fn no_halt() -> Halt {
 pub async fn has_entries(cluster: &Cluster, disk: Arc<dyn Disk>) -> Result<bool, Error> {
     let wal = Wal::open(disk, &flotilla_log::genesis(&cluster.params, cluster.founders()), no_halt()).await?;
     Ok(wal.replay()?.last.is_some_and(|last| last.index > 0))
+}
+
+/// For tests of an upgrade in place, which must unpack what a release stored: has a copy pass as the voter's own disk.
+pub async fn pass_as_original(cluster: &Cluster, data_dir: &Path) -> Result<(), Error> {
+    let disk = Arc::new(FileDisk::open(&folder(data_dir)).await?);
+    let genesis = flotilla_log::genesis(&cluster.params, cluster.founders());
+    let wal = Wal::open(disk.clone(), &genesis, no_halt()).await?;
+    Ok(Custody::open(disk, wal).await?.adopt().await?)
 }
 
 /// What a stopped log node holds.

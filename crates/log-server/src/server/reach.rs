@@ -10,6 +10,7 @@ use super::{
     store::Store,
     voter::Voter,
 };
+use flotilla_commit::{Ledger as _, Place, Stream};
 use flotilla_log::{
     ledger::{Ledger, Listing},
     messages::{GetReach, NotLeader, Reach},
@@ -23,16 +24,33 @@ use std::collections::BTreeMap;
 pub(super) struct GetHeld(pub GetReach);
 request!(GetHeld, "log.held", Option<(Held, Reach)>);
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Held {
     pub last: Option<LogId>,
-    pub evidence: Evidence,
+    evidence: Evidence,
+    /// It is starting or stopping, and its evidence means nothing.
+    #[serde(default)]
+    is_unsure: bool,
+    /// The one that is open in that log, and the log's place.
+    #[serde(default)]
+    pub stream: Option<(Stream, Place)>,
+}
+
+impl Held {
+    pub fn evidence(&self) -> Option<Evidence> {
+        (!self.is_unsure).then_some(self.evidence)
+    }
 }
 
 pub(super) async fn of_held(voter: &Voter, store: &Store, request: GetHeld) -> Option<(Held, Reach)> {
     let evidence = voter.rejoin.evidence();
     let Replay { last, feed, finals } = &*voter.wal.replay().ok()?;
-    Some((Held { last: *last, evidence }, of_feed(voter, feed, finals, store, request.0).await))
+    let stream = feed.read(|ledger| Some((ledger.stream()?.clone(), ledger.place())));
+    let (is_unsure, evidence) = (evidence.is_none(), evidence.unwrap_or(Evidence::Suspect));
+    Some((
+        Held { last: *last, evidence, is_unsure, stream },
+        of_feed(voter, feed, finals, store, request.0).await,
+    ))
 }
 
 /// Answers [`GetReach`].
@@ -71,6 +89,7 @@ async fn of_feed(
         sealed: (!feed.read(Ledger::awaits_branch)).then_some(status.sealed),
         first_branch: feed.read(|ledger| ledger.history().branch),
         index: status.index,
+        awaits_cutover: feed.read(Ledger::awaits_cutover),
         finalized: status.finalized,
         archived: status.archived,
         anchor,

@@ -5,7 +5,10 @@
 //! rest. But it keeps a restored log from serving until the operator has said whether it is true.
 
 use super::{Archive, Voter, routes::write};
-use flotilla_log::ledger::Command;
+use flotilla_log::{
+    ledger::Command,
+    messages::{Awaited, Stake},
+};
 use flotilla_net::{Node, Revocations, control::ListRevoked};
 use futures::future::{join, join_all};
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
@@ -21,7 +24,7 @@ pub(super) async fn forgotten(
     voter: &Voter,
     node: &Node,
     heard: &BTreeMap<String, Revocations>,
-) -> Vec<String> {
+) -> Vec<Awaited> {
     let peers = Vec::from_iter(node.net.roster.everyone().iter().map(|other| node.net.peer(other)));
     let answers = join_all(peers.iter().map(|peer| peer.call(&ListRevoked, ASK_TIMEOUT))).await;
     let (members, mut lists) = (voter.rejoin.configuration(), heard.clone());
@@ -31,7 +34,8 @@ pub(super) async fn forgotten(
     let sure = of_voters.fold(node.net.revoked.get(), |sure, (_, list)| sure.common(list));
     let describe = |(witness, list): (String, Revocations)| {
         let (key, _) = list.0.into_iter().find(|(key, least)| *least > sure.least(key))?;
-        Some(format!("a restart with a `revoked.json` that revokes {key}, as {witness} remembers"))
+        let what = format!("a restart with a `revoked.json` that revokes {key}, as {witness} remembers");
+        Some(Awaited { name: witness, what, stake: Stake::Seen })
     };
     lists.into_iter().filter_map(describe).collect()
 }

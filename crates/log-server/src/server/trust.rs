@@ -7,9 +7,10 @@
 //! So a doubt drops no entry and makes none. No new term outranks a disk that is put back, and empty disks stay empty,
 //! which raises the same doubt at the next start.
 
+use super::excuses::Excuses;
 use flotilla_log::{
     ledger::{Clearings, DoubtId},
-    messages::{Cursor, Progress},
+    messages::{Awaited, Cursor, Progress},
 };
 use flotilla_protocol::Branch;
 use parking_lot::Mutex;
@@ -62,14 +63,16 @@ pub(super) struct Belief {
     pub open: Doubts,
     /// A leader commits these before it serves.
     pub cleared: Clearings,
-    /// The operator has said not to wait for whoever is away.
-    pub vouched: bool,
+    /// How many doubts it has heard raised. Any disk may have changed before each.
+    pub raised: u64,
     /// Some voter has found no other history in the archive. Until then, no record is written there.
     pub archive_matches: bool,
     /// Why this voter last failed to find that.
     pub archive_doubt: Option<String>,
     /// By name, what the operator has read from the disks of chain nodes that cannot run.
     pub heard_for: BTreeMap<String, Progress>,
+    /// What its reason names, if a vouch can excuse that.
+    pub awaited: Vec<Awaited>,
     waits_for: Option<String>,
     /// What the log is known to have lost. It stays until the voter stops.
     loss: Option<String>,
@@ -90,6 +93,7 @@ impl Belief {
 #[derive(Default)]
 pub(super) struct Trust {
     belief: watch::Sender<Belief>,
+    pub excuses: Excuses,
     /// By name, how far the followers had come that have looked for a leader since this voter was last sure.
     followers: Mutex<BTreeMap<String, Cursor>>,
     /// By name, what nodes have said of their disks in that time.
@@ -110,7 +114,7 @@ impl Trust {
             let old = belief.clone();
             change(belief);
             if belief.is_sure() {
-                (belief.vouched, belief.waits_for) = (false, None);
+                (belief.awaited, belief.waits_for) = (Vec::new(), None);
                 belief.heard_for.clear();
                 self.followers.lock().clear();
                 self.told.lock().clear();
@@ -133,7 +137,8 @@ impl Trust {
 
     pub fn raise(&self, doubt: Doubt) {
         self.change(|belief| {
-            belief.open.extend(Some(doubt).filter(|it| !belief.cleared.contains_key(&it.id)))
+            let is_new = !belief.cleared.contains_key(&doubt.id) && belief.open.insert(doubt);
+            belief.raised += u64::from(is_new);
         });
     }
 
@@ -151,23 +156,22 @@ impl Trust {
         self.change(|belief| _ = belief.heard_for.insert(name, progress));
     }
 
-    pub fn vouch(&self) {
-        self.change(|belief| belief.vouched = true);
+    pub fn wait_for(&self, awaited: Vec<Awaited>) {
+        if !awaited.is_empty() {
+            self.say(Awaited::reason(&awaited), awaited);
+        }
     }
 
-    pub fn wait_for(&self, what: &str) {
-        self.hold(format!(
-            "it cannot know whether the log is behind, and waits for {what}. \
-             If that is gone for good, run `flotilla vouch`"
-        ));
-    }
-
-    /// Says why the doubt stays.
+    /// Says why the doubt stays, whatever the operator excuses.
     pub fn hold(&self, reason: String) {
+        self.say(reason, Vec::new());
+    }
+
+    fn say(&self, reason: String, awaited: Vec<Awaited>) {
         let reason = Some(reason);
         if self.get().waits_for != reason {
             tracing::warn!(reason, "this voter waits");
-            self.change(|belief| belief.waits_for = reason);
+            self.change(|belief| (belief.waits_for, belief.awaited) = (reason, awaited));
         }
     }
 
@@ -178,9 +182,12 @@ impl Trust {
         }
     }
 
+    /// A node has several clients, and may restart, so only its furthest word counts.
     pub fn hear(&self, follower: &str, cursor: Cursor) {
         if !self.get().is_sure() {
-            self.followers.lock().insert(follower.into(), cursor);
+            let mut followers = self.followers.lock();
+            let furthest = followers.entry(follower.into()).or_insert(cursor);
+            *furthest = std::cmp::max_by_key(*furthest, cursor, |it| it.index);
         }
     }
 
@@ -210,12 +217,11 @@ mod tests {
         trust.catch_up();
         trust.raise(old);
         trust.raise(new);
-        trust.vouch();
         trust.clear(&[(old.id, 0)].into());
         assert!(!trust.get().is_sure());
         trust.clear(&[(new.id, 0)].into());
         trust.raise(old);
         assert!(trust.get().is_sure(), "a late message reopened it");
-        assert!(!trust.get().vouched, "the operator's word would count for the next start");
+        assert_eq!(trust.get().raised, 2);
     }
 }

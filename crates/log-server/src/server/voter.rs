@@ -180,10 +180,12 @@ impl Voter {
         let guard = try_join(Guard::new(&node, &self, &host).run(), self.adopt_disk());
         let share = self.rejoin.share_clearings().map(Ok);
         let hand_over = raft::hand_over_when_beaten(&self, raft).map(Ok);
+        let is_called = || *self.leading.borrow() || self.appends.was_current_within(LEAD_EXPIRY);
         tokio::select! {
             biased;
             () = self.rejoin.incarnations.replaced() => Err(Error::Replaced),
             ended = try_join5(catch_up, share, guard, hand_over, self.watch_raft(raft)) => ended.map(drop),
+            never = self.rejoin.look_for_successor(is_called) => match never {},
             never = super::revocations::keep(&self, &node, host.archive.as_ref()) => match never {},
             never = super::reconfigure::end_abandoned(&self) => match never {},
             never = raft::spread_tallies(&self, raft) => match never {},
@@ -202,7 +204,8 @@ impl Voter {
         while self.unsettled().values().any(|branch| *branch > 0) {
             tokio::time::sleep(CHECK_LEAD).await;
         }
-        Ok(self.rejoin.custody.adopt().await?)
+        self.rejoin.custody.adopt().await?;
+        Ok(self.rejoin.custody.renew_stamp().await?)
     }
 
     async fn leave(&self, raft: &Raft) {

@@ -1,6 +1,6 @@
 use crate::support::*;
 use flotilla_archive::{ObjectScrub, init, init_directory};
-use flotilla_log::{CheckArchives, LogClient, LogError, Select, SlotInfo, Vouch};
+use flotilla_log::{CheckArchives, LogClient, LogError, Select, SlotInfo};
 use flotilla_log_server::{
     Error,
     server::{
@@ -243,8 +243,7 @@ async fn start_without_archive(log: &mut TestLog) {
             .await;
     }
     assert!(tokio::time::timeout(Duration::from_secs(1), log.operator().status()).await.is_err());
-    let peer = log.nodes.operator().peer(log.nodes.cluster.node("log-1").unwrap());
-    peer.call(&Vouch, Duration::from_secs(30)).await.unwrap();
+    log.vouch(&["archive"]).await.unwrap();
     log.leader().await;
 }
 
@@ -434,8 +433,7 @@ async fn a_restored_voter_takes_empty_ones_along_after_a_vouch_but_never_replace
         Err(LogError::Unavailable),
         "the empty ones may have served since"
     );
-    let restored = log.nodes.operator().peer(log.nodes.cluster.node("log-2").unwrap());
-    restored.call(&Vouch, Duration::from_secs(30)).await.unwrap();
+    log.vouch(&["builder-0", "builder-1"]).await.unwrap();
     log.leader().await;
     let mut next = Builder::take_over(log.client("builder-1")).await;
     let after = next.log.status().await.unwrap();

@@ -270,7 +270,7 @@ async fn a_log_that_lacks_a_slot_which_a_chain_node_saw_sealed_serves_only_on_a_
     let names_it = |reason: &String| reason.contains("slot 2, which chain-0 saw sealed");
     eventually("a reason to wait", async || voter.ready.reason().map(|it| it.to_string()).filter(names_it))
         .await;
-    log.nodes.operator().peer(&voter.spec).call(&flotilla_log::Vouch, Duration::from_secs(5)).await.unwrap();
+    log.vouch(&["chain-0"]).await.unwrap();
     log.leader().await;
     assert!(log.operator().status().await.unwrap().branch > 0);
 }

@@ -2,10 +2,9 @@ use crate::{
     support::*,
     witnesses::{restored_with_two_holders, tell},
 };
-use flotilla_log::{ChangeError, Progress, Vouch, ledger::Change};
+use flotilla_log::{ChangeError, Progress, ledger::Change};
 use flotilla_net::{Revocations, testing::specs};
 use flotilla_protocol::cluster::Role;
-use std::time::Duration;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_that_restarts_beside_a_leader_takes_the_revocations_of_two_late_chain_nodes() {
@@ -85,7 +84,7 @@ async fn a_restored_log_waits_for_the_operator_if_one_node_remembers_a_revocatio
 
         let expected = if is_true { remembered.clone() } else { Revocations::default() };
         if !voter.net.revoked.add(&expected) {
-            log.nodes.operator().peer(&voter.spec).call(&Vouch, Duration::from_secs(30)).await.unwrap();
+            log.vouch(&[witness]).await.unwrap();
         }
         let listed = async || log.operator().revocations().await.ok().filter(|listed| *listed == expected);
         eventually("the operator's list", listed).await;

@@ -1,14 +1,13 @@
 //! What chain nodes tell a log that starts.
 
 use crate::{archive::restore_voter, support::*};
-use flotilla_log::{GetProgress, Progress, SlotInfo, Vouch};
+use flotilla_log::{GetProgress, Progress, SlotInfo};
 use flotilla_log_server::testing::TestLog;
 use flotilla_net::{
     Node, Router,
     testing::{TestCluster, specs},
 };
 use flotilla_protocol::{RecordHash, RecordHeader, Shard, cluster::Role};
-use std::time::Duration;
 
 /// Also gives the record of slot 1, which is its newest. No node runs yet.
 pub async fn restored_with_two_holders() -> (TestLog, RecordHash) {
@@ -39,12 +38,7 @@ async fn a_vouch_passes_over_a_silent_holder_but_not_one_that_has_another_final_
         let named = if agrees { "chain-1" } else { "chain-0" };
         let has_heard = |reason: &String| reason.contains(named) && (agrees || reason.contains("slot 1"));
         eventually("a wait", async || voter.ready.reason().filter(has_heard)).await;
-        log.nodes.operator().peer(&voter.spec).call(&Vouch, Duration::from_secs(30)).await.unwrap();
-        if agrees {
-            log.leader().await;
-        } else {
-            let served = tokio::time::timeout(Duration::from_secs(5), log.leader()).await;
-            assert!(served.is_err(), "it serves another slot 1 than the one that was final");
-        }
+        let served = log.vouch(&["chain-0", "chain-1"]).await;
+        assert_eq!(served.is_ok(), agrees, "only the slot 1 that was final may be served");
     }
 }

@@ -79,7 +79,7 @@ async fn next_leader_reorgs_after_a_vouch(dice: Dice, is_unheard: bool) -> bool 
     [vouched, patient].into_iter().for_each(|name| world.start(name));
     sleep(Duration::from_secs(6) + dice.millis(1000)).await;
     // One passes over the voter that is away, while the other hears it and needs no new branch.
-    world.vouch(vouched).await;
+    tokio::spawn(world.vouch_at(std::slice::from_ref(vouched), &[away]));
     sleep(dice.millis(6000)).await;
     world.calm();
     world.net.weather.lock().muted = is_unheard.then(|| (vouched.clone(), "log.status"));

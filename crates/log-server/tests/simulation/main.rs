@@ -26,6 +26,7 @@ mod replica;
 mod slow_links;
 mod storm;
 mod stream;
+mod tails;
 mod vouches;
 mod world;
 

@@ -45,6 +45,7 @@ pub struct Seen {
 }
 
 pub const VOUCHED: &str = "the operator vouched";
+pub const EMPTIED: &str = "most disks were empty";
 
 impl Seen {
     pub fn mark(&mut self, path: &'static str) {
@@ -52,7 +53,7 @@ impl Seen {
     }
 
     pub fn observe_ahead(&mut self, replica: &mut Replica, reached: Reached, event: &Event) {
-        replica.is_after_vouch = self.marks.contains_key(VOUCHED);
+        replica.may_have_gone_back = [VOUCHED, EMPTIED].iter().any(|it| self.marks.contains_key(it));
         replica.apply(event);
         if replica.caught_up {
             self.newest.place = self.newest.place.max(reached.place);
@@ -66,7 +67,7 @@ impl Seen {
         if matches!(event, Event::Start { .. }) && replica.tip.is_some() {
             self.mark("a follower started again");
         }
-        replica.is_after_vouch = self.marks.contains_key(VOUCHED);
+        replica.may_have_gone_back = [VOUCHED, EMPTIED].iter().any(|it| self.marks.contains_key(it));
         replica.apply(event);
         if replica.caught_up && !matches!(event, Event::CaughtUp { .. }) {
             let first_seen = !self.events.contains_key(&index);

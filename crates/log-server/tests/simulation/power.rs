@@ -23,6 +23,8 @@ enum Fate {
     Killed,
     /// It reboots with an old copy of its files.
     Copied,
+    /// It starts from a copy of those and of its machine's memory, with no reboot.
+    CopiedWithMark,
     /// It reboots with a snapshot of its volume, from the instant at which the minority was cut off.
     RolledBack,
     /// The same from a few seconds before.
@@ -52,26 +54,30 @@ async fn meet(dice: Dice, fates: &[Fate]) -> (World, Vec<Name>) {
         sleep(Duration::from_secs(3)).await;
     }
     let (near, ahead) = (world.backups(), &voters[..=fates.len() / 2]);
+    let marks = Vec::from_iter(voters.iter().map(|voter| world.disks[voter].lock().memory.clone()));
     connect_only(&world, &Vec::from_iter(ahead.iter().flat_map(|a| ahead.iter().map(move |b| (a, b)))));
     more_receipts(&world).await;
 
     // No client is left to notice a loss.
     let clients = Vec::from_iter(world.names().into_iter().filter(|name| !voters.contains(name)));
     clients.iter().for_each(|name| world.cut_power(name));
-    for (voter, fate) in voters.iter().zip(fates) {
+    for ((voter, fate), mark) in voters.iter().zip(fates).zip(marks) {
         if matches!(fate, Killed | RolledBackLive) {
             world.kill(voter)
         } else {
             world.cut_power(voter)
         }
+        if *fate == CopiedWithMark {
+            world.disks[voter].lock().memory = mark;
+        }
         let files = &mut world.disks[voter].lock().files;
         match fate {
-            Copied | RolledBack | RolledBackLive => files.clone_from(&near[voter]),
+            Copied | CopiedWithMark | RolledBack | RolledBackLive => files.clone_from(&near[voter]),
             RolledBackSome => files.clone_from(&earlier[voter]),
             RolledBackFar => files.clone_from(&far[voter]),
             Dead | Rebooted | Killed => {}
         }
-        files.retain(|file, _| *fate != Copied || file != STAMP);
+        files.retain(|file, _| !matches!(fate, Copied | CopiedWithMark) || file != STAMP);
     }
     world.calm();
     for (voter, _) in voters.iter().zip(fates).filter(|(_, fate)| **fate != Dead) {
@@ -108,21 +114,33 @@ fn waits(fates: &[Fate]) {
 }
 
 #[test]
-fn four_voters_of_five_serve_and_lose_nothing_though_one_has_an_old_disk() {
+fn all_voters_serve_and_lose_nothing_though_a_minority_have_old_disks() {
     for fate in [Rebooted, Copied, RolledBack, RolledBackSome, RolledBackLive, RolledBackFar] {
-        serves(&[Dead, fate, Rebooted, Rebooted, Rebooted]);
+        serves(&[Rebooted, fate, fate, Rebooted, Rebooted]);
     }
 }
 
 #[test]
-fn a_voter_that_never_answers_delays_the_other_four_by_only_a_few_seconds() {
+fn a_voter_that_never_answers_delays_four_whose_processes_ended_by_only_a_few_seconds() {
     for_seeds(seeds(0..6), async |dice| {
-        let (world, voters) = meet(dice, &[Dead, Rebooted, Rebooted, Rebooted, Rebooted]).await;
+        let (world, voters) = meet(dice, &[Dead, Killed, Killed, Killed, Killed]).await;
         // A machine that is off refuses no call.
         world.net.weather.lock().paused.insert(voters[0].clone());
         let started = Instant::now();
         world.wait_for("a leader", |_| true).await;
         assert!(started.elapsed() < Duration::from_secs(5), "{:?}", started.elapsed());
+    });
+}
+
+#[test]
+fn none_of_them_asks_for_a_vouch_though_the_others_go_on_while_it_waits() {
+    for_seeds(seeds(0..12), async |dice| {
+        let (world, voters) = meet(dice, &[Dead, Dead, Killed, Killed, Killed]).await;
+        for _ in 0..500 {
+            let reasons = Vec::from_iter(voters[2..].iter().filter_map(|it| world.ready[it].reason()));
+            assert!(!reasons.concat().contains("vouch"), "{reasons:?}");
+            sleep(Duration::from_millis(10)).await;
+        }
     });
 }
 
@@ -134,7 +152,7 @@ fn a_bare_quorum_serves_if_only_its_processes_ended() {
 
 #[test]
 fn a_bare_quorum_waits_if_a_disk_may_be_old() {
-    for fate in [Copied, RolledBack, RolledBackLive] {
+    for fate in [Copied, CopiedWithMark, RolledBack, RolledBackLive] {
         waits(&[Dead, fate, Killed]);
     }
     waits(&[Dead, RolledBack, Dead, Rebooted, Rebooted]);
@@ -153,22 +171,21 @@ fn so_they_do_if_two_are_snapshots_that_lack_what_the_others_know_them_to_have_s
 }
 
 #[test]
-#[should_panic(expected = "N771:")]
-fn known_n771_so_they_do_if_two_are_snapshots_that_pass_as_original() {
-    crate::simulate(0, async |dice| {
-        let (world, _) = meet(dice, &[Dead, RolledBack, RolledBack, Rebooted, Rebooted]).await;
-        sleep(Duration::from_secs(10)).await;
-        assert!(world.operator.status().await.is_err(), "N771: it serves without the newest receipts");
-    });
+fn so_they_do_if_two_are_snapshots_that_pass_as_original_or_if_none_is() {
+    for fate in [RolledBack, Rebooted] {
+        waits(&[Dead, fate, fate, Rebooted, Rebooted]);
+    }
 }
 
 #[test]
-fn no_mix_of_fates_with_one_old_disk_loses_a_receipt() {
+fn no_mix_of_fates_with_a_minority_of_old_disks_loses_a_receipt() {
     for_seeds(seeds(0..60), async |dice| {
         let draw = |_| dice.pick(&[Dead, Rebooted, Rebooted, Killed, Killed]);
         let mut fates = Vec::from_iter((0..dice.pick(&[3, 5, 5])).map(draw));
-        let unlucky = dice.index(fates.len() / 2 + 1);
-        fates[unlucky] = dice.pick(&[Copied, RolledBack, RolledBackLive, RolledBackFar]);
+        for _ in 0..fates.len() / 2 {
+            let unlucky = dice.index(fates.len() / 2 + 1);
+            fates[unlucky] = dice.pick(&[Copied, RolledBack, RolledBackLive, RolledBackFar]);
+        }
         let (mut world, voters) = meet(dice.clone(), &fates).await;
         world.names().iter().filter(|name| !voters.contains(name)).for_each(|name| world.start(name));
         for _ in 0..6 {

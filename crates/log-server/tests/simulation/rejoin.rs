@@ -138,7 +138,7 @@ fn with_most_disks_empty_and_no_builder_to_ask_the_log_waits_for_the_operator() 
         world.calm();
         logs.iter().for_each(|name| world.start(name));
         assert_waits(&world, &logs[2], "disks were emptied").await;
-        world.vouch(&logs[2]).await;
+        world.vouch(&["builder-0", "builder-1"]).await.unwrap();
         let status = world.wait_for("the survivor's log", |status| status.finalized > 0).await;
         assert_ne!(status.branch, 0, "new blocks take the hashes of those that were given up");
         world.cut_power(&status.leader.into());
@@ -178,8 +178,7 @@ fn a_vouch_at_every_voter_opens_the_slot_again_only_once() {
         world.calm();
         voters.iter().for_each(|name| world.start(name));
         assert_waits(&world, &voters[0], "waits for log-0").await;
-        futures::future::join_all(voters.iter().map(|name| world.vouch(name))).await;
-        let vouched = world.wait_for("a leader", |_| true).await;
+        let vouched = world.vouch(&[&silent]).await.unwrap();
         world.start(&silent);
         let leader = world.wait_for("finality", |status| status.finalized > vouched.sealed + 2).await.leader;
         sleep(Duration::from_secs(3)).await;
@@ -198,8 +197,7 @@ fn a_vouch_for_a_silent_voter_begins_a_new_branch_and_keeps_every_receipt() {
         [&silent, &restarted].into_iter().for_each(|name| world.cut_power(name));
         world.start(&restarted);
         assert_waits(&world, &restarted, "waits for log-0").await;
-        world.vouch(&restarted).await;
-        assert!(world.wait_for("a leader", |_| true).await.branch > before.branch);
+        assert!(world.vouch(&[&silent]).await.unwrap().branch > before.branch);
         world.settle().await;
     });
 }
@@ -353,6 +351,24 @@ fn replace_a_running_voter(peers_restart: bool) {
         }
         assert!(commits(&world, "builder-9", &sides[1], epoch).await, "the new process does not count");
         assert!(!commits(&world, "builder-8", &sides[0], epoch).await, "both sides commit");
+    });
+}
+
+#[test]
+fn a_voters_old_process_stops_when_it_comes_back_though_nobody_calls_it() {
+    for_seeds(seeds(0..6), async |dice| {
+        let mut world = World::new(dice.clone(), 3, 0);
+        world.wait_for("a final slot", |status| status.finalized > 0).await;
+        let old = dice.pick(&Vec::from_iter(world.disks.keys().cloned()));
+        crate::cut(&world, |name| *name == old, |name| *name != old);
+        let new = world.start_twin(&old);
+        let callers = world.names().into_iter().filter(|name| *name != old).chain([new.clone()]);
+        world.net.weather.lock().rerouted.extend(callers.map(|caller| ((caller, old.clone()), new.clone())));
+        sleep(Duration::from_secs(5)).await;
+        assert!(!world.has_exited(&old));
+        world.net.weather.lock().cuts.clear();
+        sleep(Duration::from_secs(4)).await;
+        assert!(world.has_exited(&old) && !world.has_exited(&new));
     });
 }
 

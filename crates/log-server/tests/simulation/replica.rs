@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 pub struct Replica {
     /// False for a follower of records.
     pub sees_frames: bool,
-    pub is_after_vouch: bool,
+    pub may_have_gone_back: bool,
     pub tip: Option<Tip>,
     pub caught_up: bool,
     pub lease: Lease,
@@ -93,7 +93,7 @@ impl Replica {
                 assert!(self.records.split_off(&(fork + 1)).values().eq(&reorg.dropped));
                 assert_eq!(self.records[&fork], reorg.open.parent);
                 // A vouch drops only the open slot, and takes its branch from the clock.
-                let is_vouch = self.is_after_vouch
+                let is_vouch = self.may_have_gone_back
                     && reorg.dropped.is_empty()
                     && reorg.open.branch > tip.env().branch.max(1 << 50);
                 assert!(is_vouch || reorg.open.branch == tip.env().branch + 1);

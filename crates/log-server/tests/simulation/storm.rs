@@ -1,6 +1,6 @@
 //! Random faults, several at a time.
 
-use crate::{disk::Files, network::Name, vouches::Vouches, world::World};
+use crate::{disk::Files, network::Name, oracle::EMPTIED, vouches::Vouches, world::World};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::sleep;
 
@@ -40,7 +40,10 @@ pub async fn blow(world: &mut World, backups: &mut BTreeMap<Name, Files>) -> Vou
                 let old = backups.get(&unlucky).filter(|_| dice.chance(0.7));
                 world.oracle.lock().mark(if old.is_some() { "an old disk" } else { "a wiped disk" });
                 world.disks[&unlucky].lock().files = old.cloned().unwrap_or_default();
-                has_emptied_a_quorum |= is_a_quorum_empty(world);
+                if is_a_quorum_empty(world) {
+                    has_emptied_a_quorum = true;
+                    world.oracle.lock().mark(EMPTIED);
+                }
                 vouches.losses.push(world.backups());
                 if dice.chance(0.5) {
                     world.cut_power(&target);
@@ -110,8 +113,10 @@ async fn vouch_for_empty_disks(world: &mut World) -> Vec<String> {
         let reason = world.ready[voter.name.as_str()].reason();
         if let Some(reason) = reason.filter(|why| why.contains("disks were emptied")) {
             reasons.push(reason);
-            world.vouch(&voter.name).await;
         }
+    }
+    if !reasons.is_empty() {
+        world.vouch(&["builder-0", "builder-1"]).await.unwrap();
     }
     reasons
 }

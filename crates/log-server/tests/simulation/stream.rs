@@ -9,6 +9,7 @@ use crate::{
     network::Name,
     rejoin::assert_waits,
     seeds,
+    tails::damage_body,
     world::World,
 };
 use flotilla_log::{Follower, LogClient, Reached, Select};
@@ -20,19 +21,19 @@ use tokio::time::{Instant, sleep, timeout};
 /// Three hops at their slowest. A record may wait behind others' syncs, and behind the start of a segment.
 const SLOWEST_RECEIPT: Duration = Duration::from_millis(3 * 4 + 6 * 3);
 
-struct Scene {
-    world: World,
-    builder: Builder,
+pub struct Scene {
+    pub world: World,
+    pub builder: Builder,
     /// The leader is first.
-    logs: Vec<Name>,
-    gateway: LogClient,
+    pub logs: Vec<Name>,
+    pub gateway: LogClient,
     follower: Follower,
     reached: Reached,
 }
 
 impl Scene {
     /// With a stream open.
-    async fn new(dice: Dice, voters: usize) -> Self {
+    pub async fn new(dice: Dice, voters: usize) -> Self {
         let (world, builder, logs) = quiet(dice, voters, 0).await;
         let gateway = world.net.connect(Caller::node(world.cluster.node("gateway-0").unwrap()));
         let gateway = LogClient::new(&gateway, world.cluster.clone());
@@ -64,7 +65,7 @@ impl Scene {
     }
 
     /// One that only the first `holders` after the leader have, and that the leader does not hear of.
-    async fn hidden_receipt(&mut self, holders: usize) -> FrameHash {
+    pub async fn hidden_receipt(&mut self, holders: usize) -> FrameHash {
         let logs = self.logs.clone();
         cut(
             &self.world,
@@ -77,8 +78,22 @@ impl Scene {
         frame
     }
 
-    async fn is_in_ledger(&self, frame: FrameHash) -> bool {
+    pub async fn is_in_ledger(&self, frame: FrameHash) -> bool {
         self.world.operator.locate(frame).await.unwrap().is_some()
+    }
+
+    /// The frames that a new follower is told to redo.
+    pub async fn redo(&self) -> Vec<FrameHash> {
+        let mut follower = self.standby().follow(Select::Frames);
+        loop {
+            if let (_, Event::CaughtUp { redo, .. }) = follower.next().await {
+                let sources = redo.iter().flat_map(|redo| redo.sources.iter());
+                let frame = |it: &RedoSource| {
+                    if let RedoSource::Abandoned { frame, .. } = it { Some(*frame) } else { None }
+                };
+                return sources.filter_map(frame).collect();
+            }
+        }
     }
 
     fn standby(&self) -> LogClient {
@@ -87,7 +102,7 @@ impl Scene {
     }
 
     /// Every voter loses power. `meanwhile` may change their disks, and says which start again.
-    fn cut_power(&mut self, meanwhile: impl Fn(&World, usize, &Name) -> bool) {
+    pub fn cut_power(&mut self, meanwhile: impl Fn(&World, usize, &Name) -> bool) {
         self.logs.iter().for_each(|name| self.world.cut_power(name));
         self.world.calm();
         for (place, name) in self.logs.iter().enumerate() {
@@ -98,14 +113,14 @@ impl Scene {
     }
 
     /// Waits for a voter to give this reason, and then for the vouch to begin a new branch.
-    async fn assert_needs_vouch(&self, why: &str) {
+    async fn assert_needs_vouch(&self, why: &str, without: &str) {
         sleep(Duration::from_secs(10)).await;
         let gives =
-            |name: &&Name| self.world.ready[*name].reason().is_some_and(|it| it.contains("newest receipts"));
+            |name: &&Name| self.world.ready[*name].reason().is_some_and(|it| it.contains("flotilla vouch"));
         let leader = self.logs.iter().find(gives).expect("a voter that waits");
         assert_waits(&self.world, leader, why).await;
-        self.world.vouch(leader).await;
-        assert!(self.world.wait_for("a leader", |_| true).await.may_have_gone_back());
+        assert!(self.world.vouch(&[]).await.unwrap_err().awaited.iter().all(|it| it.name == without));
+        assert!(self.world.vouch(&[without]).await.unwrap().may_have_gone_back());
     }
 }
 
@@ -210,7 +225,7 @@ fn a_reorg_redoes_it() {
 }
 
 #[test]
-fn it_outlasts_a_power_cut_with_one_holder_dead_and_another_old() {
+fn it_outlasts_a_power_cut_with_one_holder_late_and_another_old() {
     for_seeds(seeds(0..12), async |dice| {
         let mut scene = Scene::new(dice.clone(), 5).await;
         let backups = scene.world.backups();
@@ -223,6 +238,9 @@ fn it_outlasts_a_power_cut_with_one_holder_dead_and_another_old() {
             }
             place != 1
         });
+        let late = scene.logs[1].clone();
+        assert_waits(&scene.world, &scene.logs[0], &format!("waits for {late}")).await;
+        scene.world.start(&late);
         assert_eq!(scene.world.wait_for("a leader", |_| true).await.branch, 0);
         assert!(scene.is_in_ledger(frame).await);
     });
@@ -240,7 +258,7 @@ fn voters_whose_disks_all_lack_a_receipt_that_a_gateway_gave_wait_for_a_vouch() 
             world.disks[name].lock().files.clone_from(&backups[name]);
             true
         });
-        scene.assert_needs_vouch("a frame which gateway-0 saw chosen").await;
+        scene.assert_needs_vouch("a frame which gateway-0 saw chosen", "gateway-0").await;
     });
 }
 
@@ -272,12 +290,7 @@ fn nor_is_one_whose_last_write_of_bodies_is_damaged() {
         let frame = scene.hidden_receipt(2).await;
         scene.world.cut_power(other);
         [leader, damaged].into_iter().for_each(|name| scene.world.kill(name));
-        {
-            let files = &mut scene.world.disks[damaged].lock().files;
-            let (_, bodies) = files.iter_mut().rfind(|(file, _)| file.starts_with("bodies")).unwrap();
-            let key = bodies.windows(frame.len()).position(|bytes| frame == *bytes).unwrap();
-            bodies[key + 64] ^= 1;
-        }
+        damage_body(&scene.world, damaged, frame);
         [leader, damaged].into_iter().for_each(|name| scene.world.start(name));
         if dice.chance(0.5) {
             sleep(Duration::from_millis(dice.below(2000))).await;
@@ -352,6 +365,6 @@ fn a_stream_with_one_member_rebooted_and_another_dead_closes_on_a_vouch() {
         sleep(Duration::from_secs(3)).await;
         scene.world.cut_power(doomed);
         scene.world.calm();
-        scene.assert_needs_vouch(&format!("waits for {doomed}")).await;
+        scene.assert_needs_vouch(&format!("waits for {doomed}"), doomed).await;
     });
 }

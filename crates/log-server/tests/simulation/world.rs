@@ -7,7 +7,7 @@ use crate::{
     network::{Name, SimNet, Weather},
     oracle::{Oracle, VOUCHED, WRONG},
 };
-use flotilla_log::{LogClient, Select, Status, Vouch};
+use flotilla_log::{LogClient, Select, Status, Unserved};
 use flotilla_log_server::server::{Archive, Error, Host, Tuning, run_on};
 use flotilla_net::{
     Caller, Node, Ready,
@@ -209,14 +209,30 @@ impl World {
         }
     }
 
+    pub fn has_exited(&self, name: &Name) -> bool {
+        self.running[name].is_finished()
+    }
+
     fn assert_running(&self) {
         self.running.iter().for_each(|(name, task)| assert!(!task.is_finished(), "{name} failed"));
     }
 
-    pub async fn vouch(&self, voter: &str) {
+    pub async fn vouch(&self, without: &[&str]) -> Result<Status, Unserved> {
+        self.vouch_at(&self.names(), without).await
+    }
+
+    /// Only these log nodes hear it.
+    pub fn vouch_at(
+        &self,
+        nodes: &[Name],
+        without: &[&str],
+    ) -> impl Future<Output = Result<Status, Unserved>> + use<> {
         self.oracle.lock().mark(VOUCHED);
-        let voter = self.net.connect(Caller::operator()).peer(self.cluster.node(voter).unwrap());
-        voter.call(&Vouch, Duration::from_secs(1)).await.unwrap();
+        let (net, log) = (self.net.connect(Caller::operator()), self.operator.clone());
+        let told = self.cluster.with_role(Role::Log).filter(|it| nodes.contains(&it.name.as_str().into()));
+        let (nodes, without) =
+            (Vec::from_iter(told.map(|it| net.peer(it))), without.iter().map(|it| it.to_string()).collect());
+        async move { log.vouch(&nodes, &without).await }
     }
 
     pub async fn wait_for(&self, what: &str, mut holds: impl FnMut(&Status) -> bool) -> Status {

@@ -24,6 +24,7 @@ mod settings;
 mod spread;
 mod stores;
 mod time;
+mod vouch;
 
 pub use appender::{AppendError, Appender};
 pub use confirmed::Confirmed;
@@ -37,6 +38,7 @@ pub use reconfigure::ChangeError;
 pub use records::RecordReader;
 pub use settings::Change;
 pub use stores::{crossing_time, patience};
+pub use vouch::Unserved;
 
 use crate::{
     cache::BodyCache,

@@ -6,7 +6,9 @@ use flotilla_protocol::{LogIndex, Placement, RecordHash, Slot, cluster::Role, re
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     sync::Arc,
+    time::Duration,
 };
 
 /// Linearizable, and answered by Raft's leader even while it refuses everything else.
@@ -50,6 +52,9 @@ pub struct Reach {
     pub enrolled: Option<BTreeMap<String, Role>>,
     /// As in its [status](crate::Status::index).
     pub index: LogIndex,
+    /// A release before 0.6.0 wrote it, so no disk can show that it is not a copy.
+    #[serde(default)]
+    pub awaits_cutover: bool,
 }
 
 /// How far a node's disk has come. Only a chain node has more than a bookmark.
@@ -94,10 +99,71 @@ request!(GetFinalSlot, "chain.final_slot", (Slot, RecordHash));
 pub struct GetFinalHeader(pub Slot);
 request!(GetFinalHeader, "chain.final_header", Option<SlotInfo>);
 
-/// The operator's word that nothing out of reach is newer than the voters' disks. A voter that waits then goes on.
+/// The operator's word that these nodes need not be waited for. It takes the place of any earlier word, and counts for
+/// [`VOUCH_TERM`] from when the voter gave the ticket. So one that is held up, or that nobody repeats, excuses nobody later.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Vouch {
+    pub without: BTreeSet<String>,
+    /// These answer the operator, so their silence as voters is not excused.
+    pub running: BTreeSet<String>,
+    pub ticket: Option<Ticket>,
+}
+request!(Vouch, "log.excuse", Waiting);
+
+pub const VOUCH_TERM: Duration = Duration::from_secs(5);
+
+/// A voter's process, and how long that had run.
+pub type Ticket = (u64, Duration);
+
 #[derive(Serialize, Deserialize)]
-pub struct Vouch;
-request!(Vouch, "log.vouch", ());
+pub struct Waiting {
+    pub awaited: Vec<Awaited>,
+    pub ticket: Ticket,
+}
+
+/// Something that the log will not serve without.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Awaited {
+    /// The name that excuses it.
+    pub name: String,
+    /// It follows "waits for".
+    pub what: String,
+    pub stake: Stake,
+}
+
+/// What excusing it may give up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stake {
+    /// Whatever only this voter's disk has.
+    Voter,
+    /// The chance that this witness would show the voters' disks to be old.
+    Witness,
+    /// What it has seen and the voters lack.
+    Seen,
+}
+
+impl Awaited {
+    pub fn silent(name: &str, stake: Stake) -> Self {
+        Self { name: name.into(), what: name.into(), stake }
+    }
+
+    pub fn voter(name: &str) -> Self {
+        Self::silent(name, Stake::Voter)
+    }
+
+    /// The disks that have what this node saw.
+    pub fn seen_by(name: &str, what: fmt::Arguments) -> Self {
+        Self { name: name.into(), what: format!("the voters' disks that have {what}"), stake: Stake::Seen }
+    }
+
+    /// A voter's reason for not being ready.
+    pub fn reason(all: &[Self]) -> String {
+        format!(
+            "it cannot know whether the log is behind, and waits for {}. If that is gone for good, run `flotilla vouch`",
+            Vec::from_iter(all.iter().map(|it| &*it.what)).join(", ")
+        )
+    }
+}
 
 /// The operator answers [`GetProgress`] from the disk of a chain node that cannot run. It counts for one start.
 /// Any node answers for itself unasked, since voters with old disks may not know of it.

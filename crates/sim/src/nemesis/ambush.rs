@@ -398,7 +398,6 @@ impl<'a> Scene<'_, 'a> {
     ) -> impl Future<Output = Result<()>> {
         let (nemesis, start) = (self.nemesis, self.nemesis.now());
         assert!(nemesis.broken.lock().insert(member.host), "another fault has {}", member.spec.name);
-        let reboots = matches!(kind, Kind::PowerLoss | Kind::Wipe | Kind::OldDisk);
         let (kind, node) = (kind.name().to_owned(), member.spec.name.clone());
         let target = self.parts.target_of(member).to_string();
         async move {
@@ -406,10 +405,6 @@ impl<'a> Scene<'_, 'a> {
             fault.await?;
             tracing::info!("MENDED {kind} {node}");
             nemesis.broken.lock().remove(&member.host);
-            // Voters that restart together are no majority until their witnesses have answered.
-            if reboots && member.spec.role == Role::Log {
-                nemesis.service().await;
-            }
             let undone = Some(nemesis.now());
             let note = FaultNote { kind, target, node, start, applied: start, undone, reorgs: false };
             nemesis.history.lock().push(Item::Fault(note));

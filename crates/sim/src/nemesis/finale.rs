@@ -15,6 +15,7 @@ use super::{
 };
 use anyhow::{Result, anyhow};
 use clap::ValueEnum;
+use flotilla_load::history::{FaultNote, Item, Micros};
 use flotilla_protocol::cluster::Role;
 use futures::{
     FutureExt,
@@ -30,21 +31,36 @@ const RESUMPTION: Duration = Duration::from_secs(10);
 const BACKUPS_AGE: Duration = Duration::from_secs(2);
 /// Longer than voters in doubt listen.
 const LISTENING: Duration = Duration::from_millis(2_500);
-const DEAD_AND_OLD: &str = "one voter dead and one old";
+const LATE_AND_OLD: &str = "one voter late and two old";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 #[value(rename_all = "verbatim")]
 pub enum Finale {
     /// A minority of the voters dies, and the processes of some or all of the others crash.
     BareQuorum,
-    /// All lose power. One voter of five and a chain node stay dead, and another voter's disk is old or empty.
+    /// All lose power. A chain node stays dead, and a minority of the voters' disks are old or empty. One voter of five
+    /// comes late, and the log must wait for it.
     Casualties,
     /// All start from backups, but for one that comes late. The log must wait until the newest disks are back.
     Backups,
+    /// With receipts only in tails, all lose power and their holders start with no disks. Those are then put back, and one
+    /// holder dies again.
+    PutBack,
+    /// With receipts only in tails, their holders go back to just before them. The gateways run on, so the log must wait.
+    Witnessed,
+    /// With receipts only in tails, all lose power and a holder stays dead. The operator vouches without it.
+    Vouched,
+    /// The leader is cut off from the builders. The other voters' disks are replaced in turn, whenever all voters are ready.
+    Replacements,
+}
+
+impl Finale {
+    /// The others are the manual's steps, which take long and run only when asked for.
+    pub const DRAWN: [Self; 3] = [Self::BareQuorum, Self::Casualties, Self::Backups];
 }
 
 pub fn marks() -> impl Iterator<Item = String> {
-    Finale::value_variants().iter().map(|finale| format!("{finale:?}")).chain([DEAD_AND_OLD.into()])
+    Finale::DRAWN.iter().map(|finale| format!("{finale:?}")).chain([LATE_AND_OLD.into()])
 }
 
 impl Nemesis<'_> {
@@ -72,10 +88,29 @@ impl Nemesis<'_> {
             Finale::BareQuorum => scene.crash_bare_quorum().await,
             Finale::Casualties => scene.cut_with_casualties(&images).await,
             Finale::Backups => scene.start_from_backups(&images).await,
+            Finale::PutBack => scene.put_disks_back().await,
+            Finale::Witnessed => scene.go_back_before_witnesses().await,
+            Finale::Vouched => scene.vouch_for_a_holder().await,
+            Finale::Replacements => scene.replace_disks_in_turn().await,
         }
     }
 
-    fn short_while(&self) -> Duration {
+    /// Fails the run if the log serves within the time that it takes to.
+    pub(super) async fn refusal(&self, violation: &'static str, why: String) {
+        if timeout(2 * LISTENING, self.service()).await.is_ok() {
+            run::abort(violation, why);
+        }
+    }
+
+    /// Explains the new branch of a log that may have lost receipts. Returns once that serves.
+    pub(super) async fn note_new_branch(&self, start: Micros) {
+        self.service().await;
+        let (kind, (target, node), applied) = ("vouch".into(), Default::default(), self.now());
+        let note = FaultNote { kind, target, node, start, applied, undone: None, reorgs: true };
+        self.history.lock().push(Item::Fault(note));
+    }
+
+    pub(super) fn short_while(&self) -> Duration {
         Duration::from_secs_f64(1.5 * self.random.lock().random::<f64>().powi(3))
     }
 
@@ -103,15 +138,20 @@ impl<'a> Scene<'_, 'a> {
 
     async fn cut_with_casualties(&self, images: &[Image]) -> Result<()> {
         let (nemesis, mut voters) = (self.nemesis, self.voters());
-        let mut dead = Vec::from_iter(voters.drain(..nemesis.world.minority - 1));
-        if !dead.is_empty() {
-            oracle::mark(DEAD_AND_OLD);
+        let late = Vec::from_iter(voters.drain(..nemesis.world.minority - 1).map(|it| it.host));
+        if !late.is_empty() {
+            oracle::mark(LATE_AND_OLD);
         }
-        dead.push(nemesis.pick(&Vec::from_iter(nemesis.with_role(Role::Chain))));
-        let (members, old, empty) = (&nemesis.world.members, voters[0].host, Image::default());
-        let image = &images[members.iter().position(|member| member.host == old).expect("it is one")];
+        let dead = [nemesis.pick(&Vec::from_iter(nemesis.with_role(Role::Chain)))];
+        let (members, old, empty) =
+            (&nemesis.world.members, &voters[..nemesis.world.minority], Image::default());
         let cut = async |member: &Member| {
-            if member.host == old {
+            if late.contains(&member.host) {
+                member.cut_power();
+                nemesis.refusal("served-without-a-voter", format!("{} was down", member.spec.name)).await;
+                return nemesis.hit(Kind::PowerLoss, member, Duration::ZERO).await;
+            } else if old.iter().any(|it| it.host == member.host) {
+                let image = &images[members.iter().position(|it| it.host == member.host).expect("it is one")];
                 let (image, how) = nemesis.pick(&[
                     (image, Restore::Rollback),
                     (image, Restore::Copy),
@@ -132,11 +172,7 @@ impl<'a> Scene<'_, 'a> {
         let witnesses = world.members.iter().filter(|member| member.spec.role != Role::Log);
         let witness = nemesis.pick(&Vec::from_iter(witnesses));
         tracing::info!("BACKUPS for all but {}", witness.spec.name);
-        let refusal = async {
-            if timeout(2 * LISTENING, nemesis.service()).await.is_ok() {
-                run::abort("served-from-backups", format!("{} had seen more", witness.spec.name));
-            }
-        };
+        let refusal = nemesis.refusal("served-from-backups", format!("{} had seen more", witness.spec.name));
         let (refused, how) = (&refusal.shared(), nemesis.pick(&[Restore::Copy, Restore::Rollback]));
         let faults = world.members.iter().zip(backups).map(|(member, backup)| {
             self.noted(Kind::OldDisk, member, async move {
@@ -153,11 +189,16 @@ impl<'a> Scene<'_, 'a> {
                 nemesis.replace_disk(member, &newest, how, POLL).await
             })
         });
-        try_join_all(faults).await.map(drop)
+        let start = nemesis.now();
+        try_join_all(faults).await?;
+        if matches!(how, Restore::Copy) {
+            nemesis.note_new_branch(start).await;
+        }
+        Ok(())
     }
 
     /// The `dead` lose power, and come back only once the others have had their `fault` and the log serves.
-    async fn resume_without(
+    pub(super) async fn resume_without(
         &self,
         dead: &[&'a Member],
         (kind, others): (Kind, &[&'a Member]),
@@ -185,7 +226,7 @@ impl<'a> Scene<'_, 'a> {
         try_join(try_join_all(deaths), try_join_all(outages)).await.map(drop)
     }
 
-    fn voters(&self) -> Vec<&'a Member> {
+    pub(super) fn voters(&self) -> Vec<&'a Member> {
         self.holders_first().into_iter().filter(|member| member.spec.voter).collect()
     }
 }

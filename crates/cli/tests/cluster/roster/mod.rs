@@ -218,7 +218,7 @@ fn voters_from_backups_that_lack_only_the_open_slots_receipts_wait_for_a_vouch()
         let trouble = network.trouble("log-0").expect("the log serves without those receipts");
         trouble.contains("waits for the voters' disks that have").then_some(())
     });
-    network.run("vouch");
+    crate::replaced::vouch_as_advised(&network.operator);
     assert_ne!(network.operator.status()["branch"], 0);
 }
 

@@ -14,6 +14,9 @@ use flotilla_protocol::{Slot, cluster::Role};
 use std::{convert::Infallible, time::Duration};
 use tokio::time::{Instant, sleep};
 
+const LACKS_TAIL: &str =
+    "it may lack receipts that only other voters have, until the leader has stored those";
+
 /// What a node that has started, or come back, must still make sure of.
 #[derive(Clone, Copy)]
 pub(super) enum Refill {
@@ -60,7 +63,10 @@ impl Keeper {
     async fn await_contact(&self) {
         let is_whole = || {
             let Contact { due, is_unchecked } = *self.contact.lock();
-            Instant::now() < due && !is_unchecked && matches!(*self.refill.borrow(), Refill::Done)
+            Instant::now() < due
+                && !is_unchecked
+                && matches!(*self.refill.borrow(), Refill::Done)
+                && !self.voter.may_lack_tail()
         };
         while self.log.0.leader.call(&GetUptime, Duration::ZERO).await.is_err() || !is_whole() {
             sleep(REPORT_INTERVAL / 5).await;
@@ -102,6 +108,7 @@ impl Keeper {
             let room = if self.shelves.store.has_room() { "" } else { ", and its disk is nearly full" };
             disk.check(!self.hangs.any(), "its disk hangs");
             let stuck = impasse.borrow_and_update().as_ref().map(ToString::to_string);
+            let stuck = stuck.or_else(|| self.voter.may_lack_tail().then(|| LACKS_TAIL.into()));
             vote.set(belief.borrow_and_update().hindrance().or(stuck).filter(|_| self.votes()));
             match stage {
                 Refill::Unknown => copies.fail("it has not heard from the log's leader"),

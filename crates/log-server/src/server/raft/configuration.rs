@@ -1,7 +1,11 @@
 //! Raft's members, as some log has them. A member's id is its place among the ledger's stores, which never changes.
 
 use super::{LogId, Raft};
-use flotilla_log::{ledger::StoreAddress, messages::NotLeader};
+use flotilla_commit::{Evidence, Inquiry};
+use flotilla_log::{
+    ledger::StoreAddress,
+    messages::{Awaited, NotLeader},
+};
 use flotilla_probe::{Step, step};
 use openraft::{EntryPayload, Membership, async_runtime::WatchReceiver, raft::Precondition};
 use serde::{Deserialize, Serialize};
@@ -37,8 +41,9 @@ impl Configuration {
         (0..).zip(&self.nodes).filter(|(id, _)| self.voters.contains(id))
     }
 
-    pub fn is_intact(&self, heard: impl IntoIterator<Item = super::Evidence>) -> bool {
-        super::Evidence::is_intact(heard, self.voters.len())
+    /// Of its voters, given what each has shown, by name.
+    pub fn inquiry(&self, shown: impl Fn(&str) -> Option<Evidence>) -> Inquiry<Awaited> {
+        Inquiry::of_voters(self.addresses().map(|(_, it)| (Awaited::voter(&it.name), shown(&it.name))))
     }
 
     pub fn quorum(&self) -> usize {

@@ -12,14 +12,17 @@ use crate::disk::{Disk, Subject, journal::Place};
 use alloy_primitives::B256;
 use flotilla_commit::Digest;
 use parking_lot::Mutex;
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, time::Duration};
+use tokio::time::sleep;
 
 /// A mark may not be all zeros.
 const MARKED: [u8; 16] = [1; 16];
+const STAMP_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(in crate::server) struct Custody {
     disk: Arc<dyn Disk>,
     wal: Wal,
+    /// As of the start.
     stamp: B256,
     evidence: Mutex<Evidence>,
 }
@@ -29,11 +32,13 @@ impl Custody {
     pub async fn open(disk: Arc<dyn Disk>, wal: Wal) -> io::Result<Self> {
         let (notes, stamp, mark) = (wal.notes(), disk.stamp().await?, disk.recall(Subject::Journal));
         let evidence = match mark {
+            // A backup may have the mark too.
+            _ if notes.stamp != Some(stamp) => Evidence::Suspect,
             Some([token, place]) if notes.token == Some(token) && wal.opened_at().to_bytes() >= place => {
                 Evidence::Proven
             }
-            None if notes.stamp == Some(stamp) => Evidence::Original,
-            _ => Evidence::Suspect,
+            None => Evidence::Original,
+            Some(_) => Evidence::Suspect,
         };
         tracing::info!(?evidence, "checked whether this disk may be old");
         let custody = Self { disk, wal, stamp, evidence: evidence.into() };
@@ -51,8 +56,9 @@ impl Custody {
     }
 
     /// [`Self::drop_unconfirmed`] must follow before the cause is overwritten.
-    pub(super) fn suspect(&self) {
-        *self.evidence.lock() = Evidence::Suspect;
+    pub(super) fn limit(&self, most: Evidence) {
+        let mut evidence = self.evidence.lock();
+        *evidence = most.min(*evidence);
     }
 
     pub(super) async fn drop_unconfirmed(&self) -> io::Result<()> {
@@ -74,6 +80,19 @@ impl Custody {
         noting.await?;
         *self.evidence.lock() = Evidence::Proven;
         Ok(())
+    }
+
+    /// Follows [`Self::adopt`]. A running voter knows that its disk is the newest, whatever `chown` has done to the stamp.
+    pub async fn renew_stamp(&self) -> io::Result<()> {
+        loop {
+            sleep(STAMP_INTERVAL).await;
+            // One that cannot be written fails the next start, which says why.
+            if let Ok(stamp) = self.disk.stamp().await
+                && self.wal.notes().stamp != Some(stamp)
+            {
+                self.wal.note(|notes| notes.stamp = Some(stamp)).await?;
+            }
+        }
     }
 
     /// Call it before anyone hears that this item and all before it are synced. `None` if there is no such item.

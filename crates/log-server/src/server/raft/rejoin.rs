@@ -7,8 +7,8 @@
 //! can restart.
 //!
 //! Only a peer that is *sure* counts towards "enough", since one that has just started may have forgotten as much. The
-//! voter itself counts if it can prove that its disk is the newest. With too few of those, it waits for enough peers
-//! whose disks are [intact](Evidence::is_intact), or for all, and raises a [doubt](crate::server::trust) with them.
+//! voter itself counts if it can prove that its disk is the newest. With too few of those, it waits for the peers that an
+//! [inquiry](flotilla_commit::Inquiry) needs, and raises a [doubt](crate::server::trust) with them.
 //!
 //! "Enough" may leave out the leader, which could still be counting a forgotten acknowledgement towards a quorum. So
 //! the peers that did answer are first made to *bar* any leader that did not. It may also leave out a candidate that
@@ -21,7 +21,7 @@
 use super::{
     Configuration, Custody, Evidence, LEAD_EXPIRY, LogId, MAX_ENTRIES_SENT, Raft, Vote, Wal,
     farewell::{Farewell, Farewells, Leave, Warnings, choose_keepers},
-    incarnation::Incarnations,
+    incarnation::{Incarnations, Known},
     standing::{Boot, GetEntries, GetStanding, LeaderId, Standing, Warn},
     survey::{Answers, Survey},
     wal::is_empty,
@@ -33,6 +33,7 @@ use crate::server::{
 use flotilla_log::{
     client::Contacts,
     ledger::{RESTORE_STRIDE, StoreAddress},
+    messages::Awaited,
 };
 use flotilla_net::{Peer, health::UNSERVED};
 use futures::{
@@ -44,6 +45,7 @@ use openraft::storage::RaftLogStorage;
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
+    convert::Infallible,
     io,
     sync::{
         Arc, OnceLock,
@@ -186,9 +188,9 @@ impl Rejoin {
         }
     }
 
-    /// It counts for nothing until the voter has heard its peers, who may know that its disk is old.
-    pub fn evidence(&self) -> Evidence {
-        if self.prepared.get().is_some() { self.own_evidence() } else { Evidence::Suspect }
+    /// `None` until the voter has heard its peers, who may know that its disk is old, and once it has left.
+    pub fn evidence(&self) -> Option<Evidence> {
+        (self.prepared.get().is_some() && !self.has_left.load(SeqCst)).then(|| self.own_evidence())
     }
 
     fn warning(&self, bar: Option<LeaderId>, doubt: Option<Doubt>) -> Warn {
@@ -249,6 +251,17 @@ impl Rejoin {
             let sharing = join_all(others.map(|other| share(self.contacts.peer(&other))));
             _ = timeout_at(Instant::now() + WAIT_FOR_ALL, sharing).await;
             sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Finds out whether a later process has replaced this one. No leader calls a voter that has moved, at its old address.
+    pub async fn look_for_successor(&self, is_called: impl Fn() -> bool) -> Infallible {
+        loop {
+            sleep(WAIT_FOR_ALL).await;
+            if !is_called() {
+                let answers = standings(self.others().into_iter()).await;
+                answers.values().for_each(|peer| self.incarnations.learn(&peer.incarnations));
+            }
         }
     }
 
@@ -413,8 +426,11 @@ impl Rejoin {
         self.trust.raise(doubt);
         let request = &self.warning(None, Some(doubt));
         let tell = |peer: Peer| async move {
-            while !matches!(peer.call(request, ASK_TIMEOUT).await, Ok(Some(_))) && !self.trust.get().vouched {
-                self.trust.wait_for(peer.name());
+            let silent = Awaited::voter(peer.name());
+            while !matches!(peer.call(request, ASK_TIMEOUT).await, Ok(Some(_)))
+                && !self.trust.excuses.cover(&silent)
+            {
+                self.trust.wait_for(vec![silent.clone()]);
                 sleep(RETRY_PAUSE).await;
             }
         };
@@ -432,18 +448,16 @@ impl Rejoin {
             }
             let (first, successors) = self.ask_around().await?;
             self.heard.lock().clone_from(&first.configuration);
-            let is_enough = |survey: &Survey| survey.is_enough(self.trust.get().vouched);
+            let is_excused = |it: &Awaited| self.trust.excuses.cover(it);
+            let is_enough = |survey: &Survey| survey.awaited(is_excused).is_none();
+            let successors = successors.iter().map(|name| Awaited::voter(name));
+            let successors = Vec::from_iter(successors.filter(|it| !is_excused(it)));
             if first.configuration.member(&self.name).is_none() {
                 self.takes_part.store(false, Relaxed);
-            } else if !successors.is_empty() && !self.trust.get().vouched {
-                self.trust.wait_for(&successors.join(", "));
-            } else if !is_enough(&first) {
-                let silent =
-                    self.others().into_iter().filter(|peer| !first.answers.contains_key(peer.name()));
-                let silent = Vec::from_iter(silent.map(|peer| peer.name().to_owned()));
-                if !silent.is_empty() {
-                    self.trust.wait_for(&silent.join(", "));
-                }
+            } else if !successors.is_empty() {
+                self.trust.wait_for(successors);
+            } else if let Some(silent) = first.awaited(is_excused) {
+                self.trust.wait_for(silent);
             } else if let Some(survey) = self.bar_silent(first, claims).await?.filter(is_enough)
                 && let Some(id) = survey.configuration.member(&self.name)
             {
@@ -468,7 +482,13 @@ impl Rejoin {
             for voter in more.drain(..).filter(|voter| asked.insert(voter.name.clone())) {
                 asking.push(ask(self.contacts.peer(&voter)));
             }
-            let Ok(Some((name, answer))) = timeout_at(deadline, asking.next()).await else { break };
+            let Ok(Some((name, answer))) = timeout_at(deadline, asking.next()).await else {
+                // A peer that has gone on meanwhile would seem to lack its own start.
+                let answered = newest.addresses().filter(|(_, it)| answers.contains_key(&it.name));
+                let fresh = standings(answered.map(|(_, it)| self.contacts.peer(it))).await;
+                answers.extend(fresh);
+                break;
+            };
             newest.update(&answer.configuration);
             answers.insert(name, answer);
         }
@@ -482,27 +502,29 @@ impl Rejoin {
         Ok((self.survey_of(newest, answers), successors))
     }
 
-    /// Leaves out the answers of processes that have been replaced, and suspects disks that lack a start or an entry.
+    /// Leaves out the answers of processes that have been replaced, and discounts disks that lack a start or an entry.
     fn survey_of(&self, configuration: Configuration, mut answers: Answers) -> Survey {
         answers.values().for_each(|peer| self.incarnations.learn(&peer.incarnations));
         answers.retain(|name, peer| self.incarnations.counts(name, peer.incarnations.own));
         let tallies = answers.values().map(|peer| peer.tally.clone()).chain([self.wal.notes().tally]);
         let tallies = Vec::from_iter(tallies);
-        let is_snapshot = |name: &str, evidence, last| {
-            evidence == Evidence::Original && tallies.iter().any(|tally| tally.outdates(name, last))
+        // The start that it lacks may have waited on an empty disk, until this one was put back.
+        let discount = |name: &str, known: &Known, evidence: Evidence, last| {
+            let most = if self.incarnations.is_unbroken(name, known) {
+                Evidence::Proven
+            } else {
+                Evidence::Original
+            };
+            match evidence.min(most) {
+                Evidence::Original if tallies.iter().any(|it| it.outdates(name, last)) => Evidence::Suspect,
+                evidence => evidence,
+            }
         };
         for (name, peer) in &mut answers {
-            if !self.incarnations.is_unbroken(name, &peer.incarnations)
-                || is_snapshot(name, peer.evidence, peer.last())
-            {
-                peer.evidence = Evidence::Suspect;
-            }
+            peer.evidence = discount(name, &peer.incarnations, peer.evidence, peer.last());
         }
-        if !self.incarnations.is_unbroken(&self.name, &self.incarnations.known())
-            || is_snapshot(&self.name, self.custody.evidence(), self.wal.standing().1)
-        {
-            self.custody.suspect();
-        }
+        let (known, last) = (self.incarnations.known(), self.wal.standing().1);
+        self.custody.limit(discount(&self.name, &known, self.custody.evidence(), last));
         Survey::new(&self.name, self.wal.standing(), self.custody.evidence(), configuration, answers)
     }
 
@@ -552,6 +574,12 @@ fn bar_for(survey: &Survey) -> Option<LeaderId> {
 pub(super) fn just_below(highest: LeaderId) -> Option<LeaderId> {
     let term = highest.term.checked_sub((highest.node_id == 0).into())?;
     Some(Vote::new(term, highest.node_id.checked_sub(1).unwrap_or(NOBODY)).leader_id)
+}
+
+/// Of those that answer the first time.
+async fn standings(peers: impl Iterator<Item = Peer>) -> Answers {
+    let ask = async |peer: Peer| Some((peer.name().into(), peer.call(&GetStanding, ASK_TIMEOUT).await.ok()?));
+    join_all(peers.map(ask)).await.into_iter().flatten().collect()
 }
 
 async fn ask(peer: Peer) -> (String, Standing) {

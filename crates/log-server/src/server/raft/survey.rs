@@ -9,7 +9,8 @@ use super::{
     farewell::Farewell,
     standing::{LeaderId, Standing},
 };
-use flotilla_log::ledger::Clearings;
+use flotilla_commit::{Inquiry, Verdict};
+use flotilla_log::{ledger::Clearings, messages::Awaited};
 use std::collections::BTreeMap;
 
 /// By name.
@@ -25,6 +26,7 @@ pub(super) struct Survey {
     stopped: Vec<Farewell>,
     votes: bool,
     evidence: Evidence,
+    inquiry: Inquiry<Awaited>,
 }
 
 impl Survey {
@@ -45,7 +47,10 @@ impl Survey {
         };
         let farewell = answers.keys().filter_map(kept_by).find(holds).cloned();
         let votes = configuration.votes(name);
-        let mut survey = Self { votes, evidence, configuration, answers, farewell, stopped: vec![] };
+        let shown =
+            |voter: &str| answers.get(voter).map(|it| it.evidence).or((voter == name).then_some(evidence));
+        let inquiry = configuration.inquiry(shown);
+        let mut survey = Self { votes, evidence, inquiry, configuration, answers, farewell, stopped: vec![] };
         if !survey.is_sure() {
             let others = survey.configuration.addresses().filter(|(_, voter)| voter.name != name);
             // An entry that no running voter has would be a floor that none can reach.
@@ -91,23 +96,24 @@ impl Survey {
             >= self.configuration.quorum()
     }
 
-    fn is_intact(&self) -> bool {
-        self.votes
-            && self
-                .configuration
-                .is_intact(self.answers.values().map(|peer| peer.evidence).chain([self.evidence]))
+    /// Whether it and its peers are a majority whose disks are proven.
+    fn is_proven(&self) -> bool {
+        self.votes && self.inquiry.is_proven()
     }
 
-    /// Enough that are sure or, for a voter, enough with intact disks, or all. On the operator's word, any quorum will do.
-    pub fn is_enough(&self, is_vouched: bool) -> bool {
-        let is_quorum = self.answers.len() + 1 >= self.configuration.quorum();
-        self.is_sure() || self.is_intact() || self.votes && (self.is_complete() || is_vouched && is_quorum)
+    /// The voters without which it cannot go on. One that does not vote needs peers that are sure.
+    pub fn awaited(&self, is_excused: impl Fn(&Awaited) -> bool) -> Option<Vec<Awaited>> {
+        match self.inquiry.verdict(|it| self.votes && is_excused(it)) {
+            _ if self.is_sure() => None,
+            Verdict::Wait(silent) => Some(silent),
+            Verdict::Serve | Verdict::NewBranch(_) => (!self.votes).then(Vec::new),
+        }
     }
 
-    /// A peer that is itself catching up stands in with its floor for peers that did not answer. Among intact
+    /// A peer that is itself catching up stands in with its floor for peers that did not answer. Among proven
     /// disks none needs to, and voters that all start would hold each other to an entry that only a dead one has.
     pub fn floor(&self) -> Option<LogId> {
-        let has_stand_ins = !self.is_complete() && (self.is_sure() || !self.is_intact());
+        let has_stand_ins = !self.is_complete() && (self.is_sure() || !self.is_proven());
         let floor_of = |peer: &Standing| peer.last().max(peer.floor.filter(|_| has_stand_ins));
         let stopped = self.stopped.iter().map(|farewell| farewell.standing.1);
         self.answers.values().map(floor_of).chain(stopped).max().flatten()

@@ -4,7 +4,7 @@
 //! up with a leader, and leave it to that to say that a follower cannot go on.
 
 use super::{Routes, Shelves, leader::begin_history};
-use crate::server::{Voter, guard};
+use crate::server::{Voter, guard, stream::check_impasse};
 use flotilla_log::{
     ledger::{Ledger, Notice},
     messages::*,
@@ -67,6 +67,7 @@ type Replay = Result<(Vec<Notice>, Cursor), NotLeader>;
 
 async fn replay(voter: &Voter, with_frames: bool) -> Replay {
     begin_history(voter).await?;
+    check_impasse(voter)?;
     let reached = |ledger: &Ledger| Cursor { index: ledger.index(), mark: ledger.mark() };
     voter.read_confirmed(|ledger| (ledger.replay(with_frames), reached(ledger))).await
 }

@@ -12,11 +12,9 @@ use std::sync::Arc;
 
 pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> Router {
     let router = Routes(router, voter.clone())
-        .add_for_operator(|voter, Vouch| async move {
-            if voter.rejoin.takes_part() {
-                voter.trust.vouch();
-                voter.streams.vouch();
-            }
+        .add_for_operator(|voter, vouch: Vouch| async move {
+            let awaited = [voter.trust.get().awaited.clone(), voter.streams.awaited()].concat();
+            Waiting { awaited, ticket: voter.trust.excuses.hear(vouch) }
         })
         .0;
     let trust = voter.trust.clone();

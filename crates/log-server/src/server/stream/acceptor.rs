@@ -25,8 +25,6 @@ pub(super) struct Running {
     /// The acceptor runs only so far ahead of the ledger.
     unwritten: mpsc::UnboundedSender<(StreamId, Streamed)>,
     offered: Place,
-    /// The stream whose tail it found torn at its start, unless it can prove that a crash did that.
-    torn_in: Option<StreamId>,
 }
 
 /// What the leader checks before it proposes an item. It has the last word on one that too few voters take.
@@ -77,14 +75,11 @@ impl Voter {
     }
 
     pub(super) fn answer(&self, question: Question) -> Option<Answer> {
-        let mut running = self.streams.running.lock();
-        let Running { acceptor, torn_in, .. } = running.as_mut()?;
-        let is_torn = *torn_in == Some(question.stream);
-        let answer = Answer { tail: acceptor.answer(question), is_torn };
+        let tail = self.acceptor(|it| it.answer(question))?;
         if question.stops {
             self.streams.progress.send_replace(());
         }
-        Some(answer)
+        Some(Answer { tail, is_torn: tail.evidence != Evidence::Proven })
     }
 
     pub(super) fn member(&self, open: Option<StreamId>) -> Option<Member> {
@@ -165,14 +160,13 @@ pub(in crate::server) async fn start(
             (false, Some(false)) => Evidence::Proven,
         });
     }
-    let torn_in = (!torn.is_empty() && evidence != Evidence::Proven).then_some(stream);
     let last = store.items(stream, Place::default()).last().map(Streamed::digest);
     let (acceptor, record) = Acceptor::start(store, rand::random(), evidence);
     voter.wal.stream(record, None).await?.await?;
     // Only now, since the old mark may be all that there is against the disk.
     voter.rejoin.custody.mark_whole(last);
     let (unwritten, queue) = mpsc::unbounded_channel();
-    *voter.streams.running.lock() = Some(Running { acceptor, unwritten, offered: Place::default(), torn_in });
+    *voter.streams.running.lock() = Some(Running { acceptor, unwritten, offered: Place::default() });
     Ok(run(voter.clone(), queue))
 }
 

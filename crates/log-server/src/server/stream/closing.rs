@@ -3,19 +3,18 @@
 //! It fails if too few members answer. The caller then begins again.
 
 use super::{
-    ASK_TIMEOUT, CanClose, GetItems, Items, Streams, open_stream, opening::Setback, peer, salvage::Salvage,
-    survey,
+    ASK_TIMEOUT, CanClose, GetItems, Items, Streams, ending::Ending, open_stream, opening::Setback, peer,
 };
 use crate::server::{Voter, routes::write_once, store::Need, trust::unused_branch};
-use flotilla_commit::{Finding, Item as _, Ledger as _, Place, Stream, StreamId, Survey};
+use flotilla_commit::{Finding, Item as _, Ledger as _, Place, Stream, StreamId, Verdict};
 use flotilla_log::{
     client::ask_for_body,
     ledger::{Applied, Clearings, Command, Ledger, Outcome, Rejection, StreamCommand, Streamed},
-    messages::NotLeader,
+    messages::{Awaited, NotLeader},
 };
-use flotilla_net::{Caller, Peer};
+use flotilla_net::Peer;
 use flotilla_probe::{Bug, Step, is_planted, step};
-use flotilla_protocol::{ExtendError, FrameHeader, cluster::Role};
+use flotilla_protocol::{ExtendError, FrameHeader};
 use futures::{
     FutureExt, StreamExt,
     future::{OptionFuture, join, join_all, maybe_done},
@@ -33,20 +32,14 @@ const BODIES_AT_ONCE: usize = 8;
 #[derive(Clone, PartialEq)]
 pub(in crate::server) struct Impasse {
     stream: StreamId,
-    waits_for: String,
+    awaited: Vec<Awaited>,
     /// It lacks only answers, which another voter may get.
     may_be_cut_off: bool,
-    is_vouched: bool,
 }
 
 impl fmt::Display for Impasse {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "it cannot know whether the log has the newest receipts, and waits for {}. \
-             If that is gone for good, run `flotilla vouch`",
-            self.waits_for
-        )
+        f.write_str(&Awaited::reason(&self.awaited))
     }
 }
 
@@ -55,15 +48,8 @@ impl Streams {
         self.impasse.subscribe()
     }
 
-    /// It counts only for an impasse that the operator can have seen.
-    pub fn vouch(&self) {
-        self.impasse.send_modify(|impasse| impasse.iter_mut().for_each(|it| it.is_vouched = true));
-    }
-
-    pub fn hear_witness(&self, caller: &Caller, chosen: Place) {
-        if matches!(caller.role, Some(Role::Builder | Role::Gateway)) {
-            self.witnesses.lock().insert(caller.name.clone(), chosen);
-        }
+    pub fn awaited(&self) -> Vec<Awaited> {
+        self.impasse.borrow().iter().flat_map(|it| it.awaited.clone()).collect()
     }
 }
 
@@ -165,49 +151,26 @@ async fn take_tail(voter: &Voter, stream: StreamId, holder: &Peer, end: Place) -
 
 /// Also gives the doubts that the close settles. Those begin a branch if a receipt may be given up.
 async fn find_end(voter: &Voter, stream: Stream, failed: &[u64]) -> Result<(Finding, Clearings), NotLeader> {
-    let (id, (survey, finding)) = (stream.id, stop(voter, stream, failed).await);
-    let longest = finding.clone().or_else(|| survey.vouched_finding()).ok_or(NotLeader)?;
+    let (id, logged) = (stream.id, voter.feed.read(Ledger::place));
+    let ending = Ending::find(voter, stream, logged, |id| peer(voter, id), failed).await;
     let mut cleared = voter.unsettled();
-    let reached = longest.end.max(voter.feed.read(Ledger::place));
-    let is_ahead = |seen: Place| seen.shares_run_with(reached) && seen > reached && !survey.is_proven();
-    let witness =
-        voter.streams.witnesses.lock().iter().find(|(_, it)| is_ahead(**it)).map(|(name, _)| name.clone());
-    let waits_for = match (&finding, witness) {
-        (None, _) => Some(
-            Vec::from_iter(survey.silent().filter_map(|id| Some(peer(voter, id)?.name().to_owned())))
-                .join(", "),
-        ),
-        (_, witness) => {
-            witness.map(|name| format!("the voters' disks that have a frame which {name} saw chosen"))
-        }
-    };
-    if let Some(waits_for) = waits_for.filter(|_| cleared.values().all(|branch| *branch == 0)) {
-        if !voter.streams.impasse.borrow().as_ref().is_some_and(|it| it.stream == id && it.is_vouched) {
-            step(Step::Reached("a stream could not close"));
-            let may_be_cut_off = failed.is_empty() && finding.is_none();
-            let impasse = Some(Impasse { stream: id, waits_for, may_be_cut_off, is_vouched: false });
-            if voter.streams.impasse.send_replace(impasse.clone()) != impasse {
-                tracing::warn!(reason = impasse.as_ref().map(ToString::to_string), "this voter waits");
+    match ending.inquiry.verdict(|it| voter.trust.excuses.cover(it)) {
+        Verdict::Serve => {}
+        Verdict::NewBranch(_) if cleared.values().any(|branch| *branch > 0) => {}
+        Verdict::NewBranch(_) => _ = cleared.insert(rand::random(), unused_branch().max(logged.branch + 1)),
+        Verdict::Wait(awaited) => {
+            if ending.inquiry.has_quorum() {
+                step(Step::Reached("a stream could not close"));
+                let may_be_cut_off = failed.is_empty() && ending.inquiry.lacks_voters(|_| false);
+                let impasse = Some(Impasse { stream: id, awaited, may_be_cut_off });
+                if voter.streams.impasse.send_replace(impasse.clone()) != impasse {
+                    tracing::warn!(reason = impasse.as_ref().map(ToString::to_string), "this voter waits");
+                }
             }
             return Err(NotLeader);
         }
-        cleared.insert(rand::random(), unused_branch().max(reached.branch + 1));
     }
-    Ok((longest, cleared))
-}
-
-/// Stops the members. If too few answer, it goes by what this voter has salvaged.
-pub(super) async fn stop(voter: &Voter, stream: Stream, failed: &[u64]) -> (Survey, Option<Finding>) {
-    let is_own = |id: &u64| peer(voter, *id).is_some_and(|it| it.name() == voter.name());
-    let own = stream.members.keys().copied().find(is_own).filter(|own| !failed.contains(own));
-    let survey = survey(voter, stream.clone(), true, failed).await;
-    match (survey.finding(), voter.streams.salvage.lock().as_ref().filter(|it| it.stream == stream).zip(own))
-    {
-        (None, Some((Salvage { survey, .. }, own))) => {
-            (survey.clone(), survey.finding().map(|it| Finding { holders: vec![own], ..it }))
-        }
-        (finding, _) => (survey, finding),
-    }
+    Ok((ending.longest, cleared))
 }
 
 /// At least one, with their bodies in this voter's store.

@@ -5,6 +5,7 @@
 
 mod acceptor;
 mod closing;
+mod ending;
 mod opening;
 mod ordering;
 mod reads;
@@ -12,6 +13,7 @@ mod salvage;
 
 pub(super) use acceptor::{leave, start};
 pub(super) use closing::{check_impasse, close_for};
+pub(super) use ending::Ending;
 pub(super) use opening::keep_open;
 pub(super) use ordering::endorse;
 pub(super) use reads::committed;
@@ -46,7 +48,7 @@ request!(Ask, "stream.ask", Option<Answer>);
 #[derive(Serialize, Deserialize)]
 struct Answer {
     tail: Tail,
-    /// It has dropped records that had no body. A crash explains that, but so would damage to its last write.
+    /// A leader of release 0.6.0 then waits a moment for every member.
     is_torn: bool,
 }
 
@@ -110,7 +112,7 @@ pub(super) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
         .route_role(Role::Log, move |_, GetMember(stream)| ready(polled.member(stream)))
         .route_role(Role::Log, move |_, CanClose(stream)| {
             let voter = sounded.clone();
-            async move { voter.is_fit_to_lead() && closing::stop(&voter, stream, &[]).await.1.is_some() }
+            async move { voter.is_fit_to_lead() && ending::can_close(&voter, stream).await }
         })
         .stream_if(
             |caller| matches!(caller.role, Some(Role::Gateway | Role::Builder)),
@@ -140,19 +142,14 @@ fn peer_of(voter: &Voter, feed: &Feed, id: u64) -> Option<Peer> {
     Some(voter.log.0.contacts.peer(&feed.read(|ledger| ledger.stores().get(id as usize).cloned())?))
 }
 
-/// The `unasked` count as silent.
-async fn survey(voter: &Voter, stream: Stream, stops: bool, unasked: &[u64]) -> Survey {
-    survey_among(voter, stream, stops, |id| peer(voter, id).filter(|_| !unasked.contains(&id))).await
-}
-
-/// Returns once it has a finding with no torn tail, or no more answers will come.
+/// Returns once it has enough answers, or no more will come.
 async fn survey_among(
     voter: &Voter,
     stream: Stream,
     stops: bool,
     peer: impl Fn(u64) -> Option<Peer> + Copy,
 ) -> Survey {
-    let (mut survey, mut is_torn) = (Survey::new(stream, stops), false);
+    let mut survey = Survey::new(stream, stops);
     let ask = |(id, question)| async move {
         let peer = peer(id)?;
         let answer = match peer.name() == voter.name() {
@@ -162,12 +159,11 @@ async fn survey_among(
         Some((id, answer?))
     };
     let mut asking = FuturesUnordered::from_iter(survey.questions().map(ask));
-    while (is_torn || survey.finding().is_none())
+    while !survey.is_over()
         && let Some(answer) = asking.next().await
     {
         if let Some((id, answer)) = answer {
             survey.hear(id, answer.tail);
-            is_torn |= answer.is_torn;
         }
     }
     survey

@@ -2,7 +2,7 @@
 //!
 //! That round runs beside Raft's, and the reader then waits for its own follower and not for the ledger.
 
-use super::{open_stream, survey};
+use super::{check_impasse, open_stream, peer, survey_among};
 use crate::server::Voter;
 use flotilla_commit::{Ledger as _, Place, StreamId};
 use flotilla_log::{
@@ -24,7 +24,7 @@ impl Default for Soundings {
 
 pub(in crate::server) async fn committed(voter: &Arc<Voter>) -> Result<Reached, NotLeader> {
     loop {
-        voter.lead(|_, _| ())?;
+        voter.lead(|_, _| ()).and(check_impasse(voter))?;
         let sounding = voter.streams.soundings.0.join(|| sound(voter.clone()));
         let read = voter
             .read_confirmed(|it| (it.status(String::new()).index, it.place(), it.stream().map(|it| it.id)));
@@ -40,5 +40,6 @@ pub(in crate::server) async fn committed(voter: &Arc<Voter>) -> Result<Reached, 
 
 async fn sound(voter: Arc<Voter>) -> Option<(StreamId, Option<Place>)> {
     let open = open_stream(&voter)?;
-    Some((open.id, survey(&voter, open, false, &[]).await.finding().map(|finding| finding.end)))
+    let (id, survey) = (open.id, survey_among(&voter, open, false, |id| peer(&voter, id)).await);
+    Some((id, survey.finding().map(|finding| finding.end)))
 }
