@@ -167,7 +167,7 @@ test("polls do not repeat the earlier logs that `eth_getFilterLogs` gave", { ski
 test("`eth_getFilterLogs` starts where a filter from `finalized` did, however far that has moved on", { skip }, async () => {
   const { address, emit } = await newLogger();
   const [earlier, id] = [await emit(2), await rpc(1, "eth_newFilter", { address, fromBlock: "finalized" })];
-  await reached("finalized", (await head()) + 2);
+  await reached("finalized", toHex((await head()) + 2));
   const given = [...(await rpc(1, "eth_getFilterLogs", id)), ...(await rpc(1, "eth_getFilterChanges", id))];
   assert.deepEqual(given.map(place), earlier);
 });

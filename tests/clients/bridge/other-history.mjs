@@ -8,7 +8,7 @@ import { toHex } from "viem";
 import { eventually } from "../support.mjs";
 import { forge, nextRecord } from "./forge.mjs";
 import { ATTESTERS, DIR, config, portal, without } from "./network.mjs";
-import { get } from "./spares.mjs";
+import { answers, get } from "./spares.mjs";
 import { pass } from "./waits.mjs";
 
 const DELAY = 3600;
@@ -28,6 +28,7 @@ test("no attester signs or confirms a history that lacks the last checkpoint's r
     }
 
     const before = await last();
+    await answers(`${config.attesters[4]}/metrics`, new RegExp(`^flotilla_bridge_differing_checkpoint ${before}$`, "m"));
     await (await forge(await nextRecord()))();
     await eventually(async () => (await last()) === before);
     assert.ok(ATTESTERS.some((name) => readFileSync(`${DIR}/logs/${name}.log`, "utf8").includes("the checkpoint before it is of another history")));
