@@ -32,6 +32,7 @@ pub use folder::Folder;
 pub use init::{init, init_directory};
 pub use location::{Location, S3Keys, check_distinct};
 pub use objects::{ObjectScrub, ObjectState, object_names, readable_names};
+pub use record::Stranded;
 pub use removal::retired_name;
 pub use store::Entries;
 pub use token::Token;

@@ -41,7 +41,7 @@ impl Archive {
     }
 
     pub(crate) fn stored<'a>(&'a self, store: &'a Store, slot: Slot) -> Stored<'a> {
-        Stored { archive: self, store, slot }
+        Stored { archive: self, store, slot, aside: None }
     }
 
     /// `record` must have all its chains. A whole object in its slot stays, and must be the same record. A damaged one
@@ -146,8 +146,42 @@ impl Archive {
 
     /// Renames a slot's object to `<slot>.stranded-<its bytes' hash>`, wherever there is one. No node may be running.
     pub async fn set_aside(&self, slot: Slot) -> Result<(), ArchiveError> {
-        self.on_each(|store| self.stored(store, slot).set_aside()).await.map(drop)
+        self.set_aside_noting(&[slot], async |_| Ok(())).await
     }
+
+    /// The same for several. Before any leaves an archive, `note` gets the names that they have there.
+    pub async fn set_aside_noting(
+        &self,
+        slots: &[Slot],
+        note: impl AsyncFn(Vec<Stranded>) -> Result<(), ArchiveError>,
+    ) -> Result<(), ArchiveError> {
+        let note = &note;
+        let renames = self.on_each(|store| async move {
+            let mut copies = Vec::new();
+            for &slot in slots {
+                copies.extend(optional(self.stored(store, slot).copy_aside().await)?);
+            }
+            note(copies.clone()).await?;
+            for copy in copies {
+                store.delete(&self.path(copy.slot)).await?;
+            }
+            Ok(())
+        });
+        renames.await.map(drop)
+    }
+
+    /// All of a record that was set aside, checked against its header.
+    pub async fn stranded(&self, copy: &Stranded) -> Result<(SlotInfo, Record), ArchiveError> {
+        let aside = Some(&*copy.name);
+        self.on_any(|store| Stored { aside, ..self.stored(store, copy.slot) }.record(None)).await
+    }
+}
+
+/// An object that was set aside. It is stored.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stranded {
+    pub slot: Slot,
+    name: String,
 }
 
 /// One slot's object in one archive.
@@ -156,11 +190,13 @@ pub(crate) struct Stored<'a> {
     archive: &'a Archive,
     store: &'a Store,
     slot: Slot,
+    /// Its name, if it was set aside.
+    aside: Option<&'a str>,
 }
 
 impl Stored<'_> {
     fn path(self) -> Path {
-        self.archive.path(self.slot)
+        self.aside.map_or_else(|| self.archive.path(self.slot), |name| self.archive.folder.clone().join(name))
     }
 
     fn damaged(self, cause: &'static str) -> ArchiveError {
@@ -196,21 +232,16 @@ impl Stored<'_> {
         self.store.write(&self.path(), bytes, existing).await
     }
 
-    async fn set_aside(self) -> Result<(), ArchiveError> {
-        match optional(self.copy_aside().await)? {
-            Some(()) => self.store.delete(&self.path()).await,
-            None => Ok(()),
-        }
-    }
-
-    async fn copy_aside(self) -> Result<(), ArchiveError> {
+    async fn copy_aside(self) -> Result<Stranded, ArchiveError> {
         let bytes = self.store.read_whole(&self.path()).await?;
         let name = format!("{:012}.stranded-{}", self.slot, hash_name(&bytes).await?);
-        let aside = self.archive.folder.clone().join(name);
+        let aside = self.archive.folder.clone().join(&*name);
         // The name fixes the bytes, so anything else under it is a torn copy.
         self.store.write(&aside, bytes.clone().into(), Existing::Replace).await?;
         let is_stored = optional(self.store.read_whole(&aside).await)? == Some(bytes);
-        is_stored.then_some(()).ok_or_else(|| ArchiveError::NotStored(aside.to_string()))
+        is_stored
+            .then_some(Stranded { slot: self.slot, name })
+            .ok_or_else(|| ArchiveError::NotStored(aside.to_string()))
     }
 
     async fn check_exact(self, hash: Option<RecordHash>) -> Result<SlotInfo, ArchiveError> {

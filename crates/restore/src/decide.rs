@@ -8,7 +8,7 @@ use crate::{
 };
 use flotilla_chain::{Soundness, snapshot_sources};
 use flotilla_commit::Place;
-use flotilla_protocol::{Shard, Slot};
+use flotilla_protocol::{Branch, Shard, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What the operator has allowed.
@@ -55,6 +55,10 @@ pub struct Evidence {
     pub disks: BTreeMap<String, Holdings>,
     /// By the same names, how far each voter's disk has come, with what it accepted in an open stream.
     pub places: BTreeMap<String, Place>,
+    /// The disks that [earlier](crate::earlier) restores saw, each with its name. They are only witnesses.
+    pub earlier: Vec<(String, Holdings)>,
+    /// The highest branch on which any log is known to have served.
+    pub served: Branch,
     /// Of the history that the last restore kept. Merged archives can have several.
     pub restores: Vec<Mark>,
     /// Oldest first.
@@ -140,7 +144,8 @@ impl Evidence {
     pub fn decide(&self, consent: Consent) -> Result<Choice, Refusal> {
         let mut choices = self.choices(consent);
         let list = || String::from_iter(self.histories().iter().map(|path| self.describe(path, consent)));
-        let is_sole = matches!(&self.histories()[..], [path] if self.marks().all(|mark| mark.fits(path)));
+        let is_sole =
+            matches!(&self.histories()[..], [path] if self.marks().all(|mark| self.admits(path, mark)));
         let choice = match (consent.to, choices.pop()) {
             (None, None) => return Err(Refusal::Nothing(list())),
             (None, Some(_)) if !is_sole => return Err(Refusal::Several(list())),
@@ -177,14 +182,24 @@ impl Evidence {
     }
 
     pub fn marks(&self) -> impl Iterator<Item = &Mark> {
-        self.disks.values().flat_map(|disk| &disk.marks).chain(&self.restores)
+        self.witnesses().flat_map(|(_, disk)| &disk.marks).chain(&self.restores)
+    }
+
+    pub fn witnesses(&self) -> impl Iterator<Item = (&String, &Holdings)> {
+        self.disks.iter().chain(self.earlier.iter().map(|(name, disk)| (name, disk)))
+    }
+
+    /// A restore that never served is no rival of a history that would be restored to the same record again.
+    fn admits(&self, path: &Path, mark: &Mark) -> bool {
+        mark.fits(path)
+            || mark.branch > self.served && self.rebuild(path).is_some_and(|it| Some(it.end) == mark.base)
     }
 
     /// One for each tip, and one for each mark that fits none of those, which ends where it parts from them.
     fn histories(&self) -> Vec<Path<'_>> {
         let paths = Vec::from_iter(self.tree.tips().map(|tip| self.tree.path(tip)));
         let mut tips = BTreeSet::from_iter(self.tree.tips());
-        for mark in self.marks().filter(|mark| !paths.iter().any(|path| mark.fits(path))) {
+        for mark in self.marks().filter(|mark| !paths.iter().any(|path| self.admits(path, mark))) {
             for path in paths.iter().filter(|path| mark.base.is_none_or(|base| path.contains(base))) {
                 tips.extend(path.spans().map(|span| span.last).rfind(|last| last.slot < mark.from));
             }
@@ -217,7 +232,8 @@ impl Evidence {
 
     /// The paths beyond a gap that neither a hash nor a restore's branch shows to be of another history.
     fn later_parts(&self, path: &Path) -> Vec<Path<'_>> {
-        let marks = || self.marks().filter(|mark| mark.fits(path)).map(|mark| Mark { base: None, ..*mark });
+        let is_telling = |mark: &&Mark| mark.fits(path) && mark.branch <= self.served;
+        let marks = || self.marks().filter(is_telling).map(|mark| Mark { base: None, ..*mark });
         let paths = self.tree.tips().map(|tip| self.tree.path(tip));
         paths.filter(|later| later.may_follow(path) && marks().all(|mark| mark.fits(later))).collect()
     }
@@ -244,7 +260,7 @@ impl Evidence {
             disk.newest_final.is_none_or(|it| path.contains(it))
                 && disk.marks.iter().all(|mark| mark.fits(path))
         };
-        let sealed = self.disks.values().filter(|disk| is_on_path(disk)).map(|disk| disk.sealed);
+        let sealed = self.witnesses().filter(|(_, disk)| is_on_path(disk)).map(|(_, disk)| disk.sealed);
         let seen =
             sealed.chain(self.marks().filter(|mark| mark.fits(path)).map(|mark| (mark.branch, 0))).max()?;
         let is_level = |disk: &Holdings| !disk.is_damaged && disk.newest_final == Some(path.tip);
@@ -310,7 +326,7 @@ impl Evidence {
                 missing_before(path, first)
             ));
         }
-        for node in self.nodes_where(|disk| disk.hides_finals) {
+        for (node, _) in self.witnesses().filter(|(_, disk)| disk.hides_finals) {
             losses
                 .push(format!("the data of {node} is damaged, and may have final slots after {}", end.slot));
         }

@@ -30,6 +30,11 @@ impl Holdings {
     pub fn is_blank(&self) -> bool {
         self.newest_final.is_none() && self.marks.is_empty() && !self.hides_finals
     }
+
+    /// The highest on which it shows that a log has served.
+    pub fn served_branch(&self) -> Branch {
+        self.log.as_ref().filter(|log| log.has_served).map_or(self.sealed, |log| log.sealed).0
+    }
 }
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]

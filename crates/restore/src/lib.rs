@@ -7,6 +7,7 @@
 
 mod decide;
 mod disk;
+mod earlier;
 mod error;
 #[cfg(test)]
 mod format_tests;
@@ -17,6 +18,7 @@ mod remains;
 mod revocations;
 mod round;
 mod sequel;
+mod settings;
 mod skim;
 mod survey;
 #[cfg(test)]
@@ -26,7 +28,7 @@ mod tree;
 pub use decide::Consent;
 pub use disk::Disk;
 pub use error::Error;
-pub use plan::Report;
+pub use plan::{Plan, Void};
 pub use revocations::Remembered;
 pub use tree::Point;
 
@@ -34,7 +36,6 @@ use disk::node_of;
 use error::Result;
 use flotilla_archive::Archive;
 use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
-use plan::Plan;
 use round::Round;
 
 fn stores_history(node: &NodeSpec) -> bool {
@@ -53,32 +54,32 @@ pub async fn gather(archive: &Archive, disks: &[Disk<'_>], remembered: &Remember
     round.gather(disks, true).await
 }
 
-/// Takes `disks` through the steps that they have not had, and gives a report. The nodes in `without` count as lost.
-pub async fn restore(
+/// Takes `disks` through the first two steps, unless they have had those. The nodes in `without` count as lost.
+pub async fn plan(
     cluster: &Cluster,
     archive: &Archive,
-    disks: Vec<Disk<'_>>,
+    disks: &[Disk<'_>],
     remembered: &Remembered<'_>,
     without: &[String],
     consent: Consent,
-) -> Result<Report> {
+) -> Result<Plan> {
     let mut round = Round::open(archive).await?;
     let has_every_disk = storing_nodes(cluster).count() == disks.len();
-    let is_due = |plan: &&Plan| !has_every_disk && plan.is_for(&disks, consent);
+    let is_due = |plan: &&Plan| !has_every_disk && plan.is_for(disks, consent);
     if let Some(plan) = round.standing_plan().filter(is_due) {
         let mut is_safe = !consent.has_unknown_signatures;
         for record in consent.bridged() {
             is_safe = is_safe && plan.keeps(archive, record).await?;
         }
         if is_safe {
-            return plan.apply(archive, disks).await;
+            return Ok(plan.clone());
         }
     }
     for disk in round.incomplete(|end, named| [None, Some(end), named].contains(&consent.to)) {
         round.inventories.remove(&disk);
     }
     revocations::gather(&round, remembered).await?;
-    round.gather(&disks, has_every_disk).await?;
+    round.gather(disks, has_every_disk).await?;
     // A cluster on one machine has no other disks, though its directory may have been gathered under another path.
     let counts = |name: &String| !has_every_disk || disks.iter().any(|disk| disk.name == *name);
     let is_listed = |node: &str| cluster.node(node).is_some();
@@ -102,5 +103,5 @@ pub async fn restore(
     if !awaited.is_empty() {
         return Err(Error::NotGathered(awaited));
     }
-    Plan::make(cluster, &round, without, consent).await?.apply(archive, disks).await
+    Plan::make(cluster, &round, without, consent).await
 }

@@ -114,6 +114,10 @@ enum Void {
 }
 
 impl Gap {
+    pub fn followed_by(self, later: Self) -> Self {
+        Self(self.0.into_iter().chain(later.0).collect())
+    }
+
     /// A line for each: its signed bytes in hex, or `lost`.
     pub fn lines(&self) -> String {
         let lines = self.0.iter().map(|void| match void {

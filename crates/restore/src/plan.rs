@@ -9,7 +9,8 @@ use crate::{
     remains::{Framed, Remains},
     revocations,
     round::{Inventory, PIECES, Round},
-    sequel::{Fork, Sequel, ledgers_of},
+    sequel::{Fork, Sequel},
+    settings::Chosen,
     survey::Survey,
     tree::{Path, Point, WINDOW},
 };
@@ -17,15 +18,15 @@ use alloy_primitives::B256;
 use flotilla_archive::Archive;
 use flotilla_log::ledger::{FinalBranches, History, HistoryId, Ledger};
 use flotilla_log_server::server::offline::{NewVoter, restored_ledger};
-use flotilla_protocol::{Settings, Slot, SlotInfo, Split, cluster::Cluster, codec};
-use serde::{Deserialize, Serialize};
+use flotilla_protocol::{Slot, SlotInfo, Split, cluster::Cluster, codec};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
     /// Of the history that goes on. Its base is the newest final record.
-    pub mark: Mark,
-    pub newest_archived: Slot,
+    pub(crate) mark: Mark,
+    pub(crate) newest_archived: Slot,
     /// By disk, a digest of the holdings that the decision rests on.
     gathered: BTreeMap<String, B256>,
     /// What the operator named the history by.
@@ -37,23 +38,38 @@ pub struct Plan {
 }
 
 /// What every voter starts from.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct NewLog {
     ledger: Vec<u8>,
     /// The slots and names of the remains that have its sealed records and its frames.
     pieces: Vec<(Slot, String)>,
 }
 
-/// What a restore tells its operator.
-pub struct Report {
-    /// Its last line is the same on every machine.
-    pub text: String,
-    /// The history's id, and the [lines](Gap::lines) of the transactions that it does not redo.
-    pub void: Option<(HistoryId, String)>,
+/// The transactions that a restored log does not redo.
+pub struct Void {
+    pub history: HistoryId,
+    /// One for each, with its signed bytes in hex or `lost`. `None` if none is known.
+    pub lines: Option<String>,
+    /// The histories whose lists no longer hold, since their logs never served.
+    pub replaced: Vec<HistoryId>,
 }
 
 fn void_folder(history: HistoryId) -> String {
     format!("void-{history}")
+}
+
+fn replaces_folder(history: HistoryId) -> String {
+    format!("replaces-{history}")
+}
+
+/// That of the restore which began a history.
+pub async fn gap_of(archive: &Archive, history: HistoryId) -> Result<Option<Gap>> {
+    only_in(archive, &void_folder(history)).await
+}
+
+async fn only_in<T: DeserializeOwned>(archive: &Archive, folder: &str) -> Result<Option<T>> {
+    let Some((_, name)) = archive.left(folder).await?.pop() else { return Ok(None) };
+    Ok(Some(archive.take(folder, &name).await?))
 }
 
 fn digest(holdings: &Holdings) -> B256 {
@@ -62,7 +78,7 @@ fn digest(holdings: &Holdings) -> B256 {
 
 impl Plan {
     /// Decides, makes the archive hold that history alone, and leaves the plan there.
-    pub async fn make(
+    pub(crate) async fn make(
         cluster: &Cluster,
         round: &Round<'_>,
         without: &[String],
@@ -105,7 +121,7 @@ impl Plan {
                 let fork = Fork { cluster, survey: &survey, choice: &choice, newest: &newest.header };
                 let mut sequel = fork.sequel(consent).await?;
                 report.extend(sequel.loss.iter().map(|loss| format!("LOST: {loss}\n")));
-                let gap = sequel.owed.as_mut().and_then(|owed| owed.gap.take());
+                let gap = sequel.gap.take();
                 let (mut ledger, pieces, redone) = new_log(cluster, &survey, &choice, newest, sequel).await?;
                 // A key stays revoked whichever history is kept. A list that the log would have refused is left out.
                 revoked.iter().for_each(|list| _ = ledger.revoke(list));
@@ -113,10 +129,15 @@ impl Plan {
                     round.archive.leave(&void_folder(ledger.history().id), 0, &gap).await?;
                     report += &format!("{gap}\n");
                 }
+                if let replaced @ [_, ..] = &survey.earlier.histories[..] {
+                    round.archive.leave(&replaces_folder(ledger.history().id), 0, &replaced).await?;
+                }
                 report += &format!(
                     "it starts with these settings:\n{}\n",
                     cluster.params.settings(ledger.settings())
                 );
+                let calls = &ledger.status(String::new()).priorities.calls;
+                report.extend(calls.iter().map(|call| format!("priority    {call}\n")));
                 report += &summary(&path, choice.bases.needed_from, &ledger, redone);
                 (ledger.history(), Some(NewLog { ledger: ledger.encode(), pieces }))
             }
@@ -137,7 +158,7 @@ impl Plan {
     }
 
     /// Whether these disks have nothing that the decision did not weigh, and the operator asks for no other.
-    pub fn is_for(&self, disks: &[Disk], consent: Consent) -> bool {
+    pub(crate) fn is_for(&self, disks: &[Disk], consent: Consent) -> bool {
         let is_weighed = |disk: &Disk| self.weighed(&disk.node.name, &disk.holdings) || self.is_applied(disk);
         let is_as_asked = self.log.is_some() || !consent.force && !consent.replace_log;
         is_as_asked
@@ -156,6 +177,11 @@ impl Plan {
         !self.names_of(node, holdings).is_empty() || holdings.is_blank()
     }
 
+    /// Whether the decision weighed a disk that held just this.
+    pub(crate) fn rests_on(&self, inventory: &Inventory) -> bool {
+        !self.names_of(node_of(&inventory.disk), &inventory.holdings).is_empty()
+    }
+
     fn is_misfit(&self, Disk { node, holdings, .. }: &Disk) -> bool {
         self.names_of(&node.name, holdings)
             .into_iter()
@@ -164,18 +190,18 @@ impl Plan {
     }
 
     /// Whether the disk has something that the decision neither weighed nor wrote.
-    pub fn missed(&self, inventory: &Inventory) -> bool {
+    pub(crate) fn missed(&self, inventory: &Inventory) -> bool {
         !self.weighed(node_of(&inventory.disk), &inventory.holdings)
             && inventory.ledger.as_ref() != self.ledger()
     }
 
     /// The one that it writes, encoded.
-    pub fn ledger(&self) -> Option<&Vec<u8>> {
+    pub(crate) fn ledger(&self) -> Option<&Vec<u8>> {
         self.log.as_ref().map(|log| &log.ledger)
     }
 
     /// Whether its history has this record. The plan must stand, so that the archive holds that history alone.
-    pub async fn keeps(&self, archive: &Archive, Point { slot, hash }: Point) -> Result<bool> {
+    pub(crate) async fn keeps(&self, archive: &Archive, Point { slot, hash }: Point) -> Result<bool> {
         if slot > self.newest_archived {
             return Ok(false);
         }
@@ -187,7 +213,7 @@ impl Plan {
     }
 
     /// The names of what it brought back of an unfinal slot. The next restore may have no disk with that.
-    pub fn pieces(&self, slot: Slot) -> impl Iterator<Item = &String> {
+    pub(crate) fn pieces(&self, slot: Slot) -> impl Iterator<Item = &String> {
         self.log.iter().flat_map(|log| &log.pieces).filter(move |(of, _)| *of == slot).map(|(_, name)| name)
     }
 
@@ -195,14 +221,23 @@ impl Plan {
         self.log.as_ref().zip(disk.ledger()).is_some_and(|(log, ledger)| log.ledger == ledger.encode())
     }
 
-    /// It may be repeated.
-    pub async fn apply(&self, archive: &Archive, disks: Vec<Disk<'_>>) -> Result<Report> {
-        let (mut report, mut void) = (String::new(), None);
-        if let Some(History { id, .. }) = self.mark.history.filter(|_| self.log.is_some())
-            && let Some((_, name)) = archive.left(&void_folder(id)).await?.pop()
-        {
-            void = Some((id, archive.take::<Gap>(&void_folder(id), &name).await?.lines()));
-        }
+    /// `None` if the voters keep their logs.
+    pub async fn void(&self, archive: &Archive) -> Result<Option<Void>> {
+        let Some(History { id, .. }) = self.mark.history.filter(|_| self.log.is_some()) else {
+            return Ok(None);
+        };
+        let replaced = only_in(archive, &replaces_folder(id)).await?.unwrap_or_default();
+        Ok(Some(Void { history: id, lines: gap_of(archive, id).await?.map(|gap| gap.lines()), replaced }))
+    }
+
+    /// The lines of its report that say what it gives up.
+    pub fn losses(&self) -> impl Iterator<Item = &str> {
+        self.report.lines().filter(|line| line.starts_with("LOST:"))
+    }
+
+    /// It may be repeated. Gives a report, whose last line is the same on every machine.
+    pub async fn apply(&self, archive: &Archive, disks: Vec<Disk<'_>>) -> Result<String> {
+        let mut report = String::new();
         for disk in disks.into_iter().filter(|disk| !self.is_applied(disk)) {
             let (node, data_dir) = (disk.node, disk.data_dir.clone());
             let log = self.log.as_ref().filter(|_| node.voter);
@@ -224,7 +259,7 @@ impl Plan {
             };
             change.await.map_err(|cause| Error::Write { node: node.name.clone(), cause })?;
         }
-        Ok(Report { text: report + &self.report, void })
+        Ok(report + &self.report)
     }
 }
 
@@ -258,26 +293,12 @@ async fn new_log(
     let mut ledger = restored_ledger(cluster, history, newest, listings, owed, splits(cluster, &path));
     ledger.set_final_branches(branches_of(&path));
     let pauses = path.pauses(cluster.params.slot_ms, times.into_iter().chain([ledger.latest_timestamp()]));
-    ledger.keep_time_allowance_of(ledgers.iter().map(|last| &last.ledger), pauses.into_iter());
-    ledger.keep_priorities_of(ledgers.iter().map(|last| &last.ledger));
-    ledger.keep_settings(newest_settings(survey, choice.tip).await?);
+    let chosen = Chosen::up_to(survey, choice.tip).await?;
+    let newest = if choice.end == choice.tip { &ledgers } else { &chosen.ledgers };
+    ledger.keep_time_allowance_of(newest.iter().map(|last| &last.ledger), pauses.into_iter());
+    ledger.keep_priorities_of(chosen.ledgers.iter().map(|last| &last.ledger));
+    ledger.keep_settings(chosen.settings);
     Ok((ledger, pieces, redone))
-}
-
-/// The operator's last in the history of `tip`, though the slots that had them may be given up.
-async fn newest_settings(survey: &Survey<'_>, tip: Point) -> Result<Option<Settings>> {
-    let path = survey.evidence.tree.path(tip);
-    let mut known = Vec::from_iter(path.spans().map(|span| span.header.as_ref()?.settings));
-    known.extend(ledgers_of(survey, &path)?.iter().map(|last| last.ledger.settings()));
-    let (mut slot, mut parents) = (tip.slot, vec![tip.hash]);
-    while !parents.is_empty() {
-        slot += 1;
-        let mut sealed = survey.remains(slot).await?.headers;
-        sealed.retain(|info| parents.contains(&info.header.env.parent));
-        known.extend(sealed.iter().map(|info| info.header.env.settings));
-        parents = sealed.iter().map(|info| info.header.hash()).collect();
-    }
-    Ok(known.into_iter().flatten().max())
 }
 
 fn branches_of(path: &Path) -> FinalBranches {

@@ -5,9 +5,11 @@
 //! | `disks-<plans so far>-<newest archived slot>` | An [`Inventory`] for each disk. A new plan or record ends that round. |
 //! | `choices-<plans so far>` | Each [`Intent`] of a deciding run. What that does to the records ends no round. |
 //! | `remembered-<plans so far>` | The [revocations](crate::revocations) of nodes that store nothing else. |
+//! | `stranded-<plans so far>` | The records that deciding runs have set aside. |
 //! | `pieces` | The [`Remains`] that inventories name. |
 //! | `plans` | Each restore's [`Plan`]. |
 //! | `void-<history>` | The [`Gap`](crate::owed::Gap) of the restore that began it. |
+//! | `replaces-<history>` | The histories of the restores just before, whose logs never served. |
 
 use crate::{
     disk::{Disk, node_of},
@@ -17,18 +19,19 @@ use crate::{
     remains::Remains,
     tree::Point,
 };
-use flotilla_archive::Archive;
+use flotilla_archive::{Archive, Stranded};
 use flotilla_log::ledger::Ledger;
 use flotilla_log_server::server::offline::unused_branch;
 use flotilla_protocol::{Branch, Slot};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub const PIECES: &str = "pieces";
 const PLANS: &str = "plans";
 /// How many whole records are in memory at once.
 pub const RECORDS_AT_ONCE: usize = 8;
+const RECORDS_IN_A_NOTE: usize = 256;
 
 /// All that one disk has and the archive's records do not.
 #[derive(Serialize, Deserialize)]
@@ -42,6 +45,25 @@ pub struct Inventory {
     pub pieces: BTreeMap<Slot, String>,
     /// No log has had this branch. It is drawn here so that the same inventories always give the same plan.
     pub unused_branch: Branch,
+}
+
+impl Inventory {
+    pub fn has_all_of(&self, other: &Self) -> bool {
+        (&self.holdings, &self.ledger) == (&other.holdings, &other.ledger)
+            && other.pieces.iter().all(|(slot, name)| self.pieces.get(slot) == Some(name))
+    }
+}
+
+fn disks_folder(plans: u64, began_at: Slot) -> String {
+    format!("disks-{plans}-{began_at}")
+}
+
+fn choices_folder(plans: u64) -> String {
+    format!("choices-{plans}")
+}
+
+fn stranded_folder(plans: u64) -> String {
+    format!("stranded-{plans}")
 }
 
 /// What a run is about to make of the archive's records.
@@ -63,7 +85,8 @@ pub struct Round<'a> {
     pub newest_archived: Slot,
     /// The same, before any run that failed changed the records.
     began_at: Slot,
-    plans: u64,
+    /// How many there have been.
+    pub plans: u64,
     gatherings: u64,
     /// By disk, the numbers of its gatherings.
     numbers: BTreeMap<String, Vec<u64>>,
@@ -85,9 +108,7 @@ impl<'a> Round<'a> {
             numbers: BTreeMap::new(),
             intents: Vec::new(),
         };
-        for (_, name) in all.iter().filter(|(number, _)| *number == plans) {
-            round.last_plans.push(archive.take(PLANS, name).await?);
-        }
+        round.last_plans = round.plans_numbered(plans).await?;
         let mut intents = Vec::<(Slot, Intent)>::new();
         for (from, name) in archive.left(&round.choices()).await? {
             intents.push((from, archive.take(&round.choices(), &name).await?));
@@ -118,15 +139,56 @@ impl<'a> Round<'a> {
     }
 
     fn folder(&self) -> String {
-        format!("disks-{}-{}", self.plans, self.began_at)
+        disks_folder(self.plans, self.began_at)
     }
 
     fn choices(&self) -> String {
-        format!("choices-{}", self.plans)
+        choices_folder(self.plans)
     }
 
     pub fn remembered(&self) -> String {
         format!("remembered-{}", self.plans)
+    }
+
+    /// Merged archives can have several.
+    pub async fn plans_numbered(&self, number: u64) -> Result<Vec<Plan>> {
+        let mut plans = Vec::new();
+        for (_, name) in self.archive.left(PLANS).await?.iter().filter(|(of, _)| *of == number) {
+            plans.push(self.archive.take(PLANS, name).await?);
+        }
+        Ok(plans)
+    }
+
+    /// What the deciding runs had after so many plans.
+    pub async fn gathered_in(&self, plans: u64) -> Result<Vec<Inventory>> {
+        let (intents, mut all) = (self.archive.left(&choices_folder(plans)).await?, Vec::new());
+        for folder in
+            BTreeSet::from_iter(intents.into_iter().map(|(began_at, _)| disks_folder(plans, began_at)))
+        {
+            for (_, name) in self.archive.left(&folder).await? {
+                all.push(self.archive.take(&folder, &name).await?);
+            }
+        }
+        Ok(all)
+    }
+
+    /// What those runs [set aside](Self::set_aside).
+    pub async fn stranded_in(&self, plans: u64) -> Result<Vec<Stranded>> {
+        let (folder, mut all) = (stranded_folder(plans), Vec::new());
+        for (_, name) in self.archive.left(&folder).await? {
+            all.extend(self.archive.take::<Vec<Stranded>>(&folder, &name).await?);
+        }
+        Ok(all)
+    }
+
+    /// Renames one archive's records of these slots, so that a later run can still find them.
+    pub async fn set_aside(&self, copy: &Archive, slots: &[Slot]) -> Result<()> {
+        let folder = stranded_folder(self.plans);
+        for slots in slots.chunks(RECORDS_IN_A_NOTE) {
+            let note = async |names| self.archive.leave(&folder, slots[0], &names).await.map(drop);
+            copy.set_aside_noting(slots, note).await?;
+        }
+        Ok(())
     }
 
     /// Whether the archive had no record when the round began.

@@ -5,7 +5,8 @@ use crate::{
     disk::newest_final,
     error::{Error, Result},
     holdings::Mark,
-    owed::{LastLedger, Owed, signed_entries},
+    owed::{Gap, LastLedger, Owed, signed_entries},
+    plan::gap_of,
     remains::{Framed, Remains},
     survey::Survey,
     tree::Path,
@@ -24,6 +25,7 @@ pub struct Sequel {
     pub ledgers: Vec<LastLedger>,
     pub sealed: Vec<Framed>,
     pub owed: Option<Owed>,
+    pub gap: Option<Gap>,
     /// The frames that are `owed`.
     pub frames: Remains,
     pub loss: Option<String>,
@@ -51,21 +53,28 @@ impl Sequel {
 impl Fork<'_> {
     /// A restore stands once its log has served. Until then, a disk that it lacked may bring back more.
     pub async fn sequel(&self, consent: Consent) -> Result<Sequel> {
-        let (standing, round) = (self.up_to(Branch::MAX).await?, self.survey.round);
-        let found =
-            round.inventories.iter().filter(|(_, it)| round.last_plans.iter().any(|plan| plan.missed(it)));
-        let (found, served) = (Vec::from_iter(found.map(|(node, _)| node.clone())), self.served_branch());
-        if found.is_empty() || standing.parent.branch <= served {
+        let (mut standing, round) = (self.up_to(Branch::MAX).await?, self.survey.round);
+        let served = self.survey.evidence.served;
+        if standing.parent.branch <= served {
             return Ok(standing);
         }
+        // What it voided is void still.
+        let gaps = standing.gap.take().into_iter().chain(gap_of(round.archive, standing.parent.id).await?);
+        standing.gap = gaps.reduce(Gap::followed_by);
+        let found =
+            round.inventories.iter().filter(|(_, it)| round.last_plans.iter().any(|plan| plan.missed(it)));
+        let found = Vec::from_iter(found.map(|(node, _)| node.clone()));
         let afresh = self.up_to(served).await?;
         let (before, now) = (standing.transactions(), afresh.transactions());
         let gained = now.difference(&before).count();
-        if gained == 0 {
+        if before == now {
+            // A disk that turned up may know of more that are void.
+            Ok(Sequel { gap: afresh.gap.or(standing.gap), ..standing })
+        } else if gained == 0 {
             Ok(standing)
         } else if before.is_subset(&now) {
             Ok(afresh)
-        } else if consent.force {
+        } else if consent.force || found.is_empty() {
             Ok(Sequel {
                 loss: Some(format!("{gained} unfinal transactions that the last restore lacked")),
                 ..standing
@@ -73,15 +82,6 @@ impl Fork<'_> {
         } else {
             Err(Error::FoundLate { nodes: found, gained, lost: before.difference(&now).count() })
         }
-    }
-
-    /// The highest on which any log is known to have served.
-    fn served_branch(&self) -> Branch {
-        let of_disks = self.survey.evidence.disks.values().map(|disk| match &disk.log {
-            Some(log) if log.has_served => log.sealed.0,
-            _ => disk.sealed.0,
-        });
-        of_disks.fold(self.survey.highest_branch, Ord::max)
     }
 
     /// As if no history had begun on a later branch than `last`.
@@ -92,7 +92,7 @@ impl Fork<'_> {
             Vec::from_iter(survey.evidence.marks().filter(|mark| mark.fits(&path) && mark.branch <= last));
         let histories = marks.iter().filter_map(|mark| mark.history);
         let parent = histories.max_by_key(|it| (it.branch, it.fork)).unwrap_or_default();
-        let mut ledgers = ledgers_of(survey, &path)?;
+        let mut ledgers = ledgers_of(survey, &path, |plan| plan.base == Some(path.tip))?;
         ledgers.retain(|it| (parent.branch..=last).contains(&it.branch()));
         // What follows a lost final record is given up with it.
         let sealed = match choice.end == choice.tip {
@@ -107,7 +107,8 @@ impl Fork<'_> {
             }
             frames = owed.limit_to(frames);
         }
-        Ok(Sequel { parent, ledgers, sealed, owed, frames, loss: None })
+        let gap = owed.as_mut().and_then(|owed| owed.gap.take());
+        Ok(Sequel { parent, ledgers, sealed, owed, gap, frames, loss: None })
     }
 
     /// The whole records that follow the newest final one, and that no reorg or restore dropped. Verifiers judge them again.
@@ -158,19 +159,24 @@ fn committed(
     if best.len() > 1 { Err(Error::TwoSeals(best[0].slot())) } else { Ok(best.pop()) }
 }
 
-/// The voters' ledgers, and the one that the last restore wrote, that are of the path.
-pub fn ledgers_of(survey: &Survey, path: &Path) -> Result<Vec<LastLedger>> {
-    let round = survey.round;
-    let of_voters =
-        round.inventories.values().filter_map(|it| Some((it.ledger.as_ref()?, it.holdings.log.as_ref()?)));
-    let of_voters = of_voters.map(|(ledger, log)| (ledger, log.id, log.last));
-    let planned = round.last_plans.iter().filter(|plan| plan.mark.base == Some(path.tip));
-    let planned = planned.filter_map(|plan| Some((plan.ledger()?, u64::MAX, (0, 0))));
+/// The voters' ledgers that are of the path, and the one that the last restore wrote if that is and its mark `is_wanted`.
+pub fn ledgers_of(
+    survey: &Survey,
+    path: &Path,
+    is_wanted: impl Fn(&Mark) -> bool,
+) -> Result<Vec<LastLedger>> {
     let mut ledgers = Vec::new();
-    for (ledger, log, last) in of_voters.chain(planned) {
-        let it = LastLedger { ledger: Ledger::decode(ledger)?, log, last };
+    for (ledger, log) in
+        survey.inventories().filter_map(|it| it.ledger.as_ref().zip(it.holdings.log.as_ref()))
+    {
+        let it = LastLedger { ledger: Ledger::decode(ledger)?, log: log.id, last: log.last };
         if Mark::of(it.ledger.history(), newest_final(&it.ledger)).fits(path) {
             ledgers.push(it);
+        }
+    }
+    for (plan, mark) in survey.round.last_plans.iter().zip(&survey.evidence.restores) {
+        if let Some(ledger) = plan.ledger().filter(|_| mark.fits(path) && is_wanted(mark)) {
+            ledgers.push(LastLedger { ledger: Ledger::decode(ledger)?, log: u64::MAX, last: (0, 0) });
         }
     }
     Ok(ledgers)

@@ -2,10 +2,11 @@
 
 use crate::{
     decide::{Choice, Consent, Evidence, Snapshot},
+    earlier::Earlier,
     error::{Error, Result},
     holdings::Mark,
     remains::Remains,
-    round::{PIECES, RECORDS_AT_ONCE, Round},
+    round::{Inventory, PIECES, RECORDS_AT_ONCE, Round},
     skim,
     tree::{Path, Point, Sources, Tree, WINDOW},
 };
@@ -32,6 +33,7 @@ type Headers = Vec<(usize, std::result::Result<SlotInfo, ArchiveError>)>;
 
 pub struct Survey<'a> {
     pub round: &'a Round<'a>,
+    pub earlier: Arc<Earlier>,
     pub evidence: Evidence,
     /// The highest of any record, of any history.
     pub highest_branch: Branch,
@@ -56,7 +58,23 @@ impl<'a> Survey<'a> {
         for archive in round.archive.copies() {
             listed.push(archive.slots().await?);
         }
-        let mut survey = Self::read(cluster, round, consent, listed, true).await?;
+        // Only the present evidence can show whether the last restore has served.
+        let survey = Self::with(cluster, round, Arc::default(), consent, listed).await?;
+        let earlier = Arc::new(Earlier::of(round, survey.evidence.served).await?);
+        match earlier.adds_evidence() {
+            true => Self::with(cluster, round, earlier, consent, survey.listed).await,
+            false => Ok(Self { earlier, ..survey }),
+        }
+    }
+
+    async fn with(
+        cluster: &Cluster,
+        round: &'a Round<'a>,
+        earlier: Arc<Earlier>,
+        consent: Consent,
+        listed: Vec<BTreeSet<Slot>>,
+    ) -> Result<Self> {
+        let mut survey = Self::read(cluster, round, earlier, consent, listed, true).await?;
         let Some(&skimmed) = survey.skimmed.last() else { return Ok(survey) };
         survey.check_snapshots(consent).await?;
         // Skimming serves only if all histories share the skimmed records, and no choice needs one.
@@ -64,17 +82,22 @@ impl<'a> Survey<'a> {
         let is_enough =
             tree.tips().all(|tip| tree.path(tip).at(skimmed).is_some_and(|span| span.sources.any()))
                 && choices.iter().map(|choice| choice.bases.needed_from).min() > Some(skimmed);
-        if is_enough { Ok(survey) } else { Self::read(cluster, round, consent, survey.listed, false).await }
+        if is_enough {
+            Ok(survey)
+        } else {
+            Self::read(cluster, round, survey.earlier, consent, survey.listed, false).await
+        }
     }
 
     async fn read(
         cluster: &Cluster,
         round: &'a Round<'a>,
+        earlier: Arc<Earlier>,
         consent: Consent,
         listed: Vec<BTreeSet<Slot>>,
         may_skim: bool,
     ) -> Result<Self> {
-        let (mut notable, evidence) = outline(cluster, round, &listed, consent)?;
+        let (mut notable, evidence) = outline(cluster, round, &earlier, &listed, consent)?;
         let mut snapshots = list_snapshots(round, &evidence.shards).await?;
         let mut slots = BTreeSet::from_iter(listed.iter().flatten().chain(&notable).copied());
         notable.extend(evidence.tree.ends().iter().chain(snapshots.keys()));
@@ -90,6 +113,7 @@ impl<'a> Survey<'a> {
         let oldest_seen = heads.min().unwrap_or(Slot::MAX);
         let mut survey = Self {
             round,
+            earlier,
             evidence,
             highest_branch: 0,
             listed: Vec::new(),
@@ -136,6 +160,8 @@ impl<'a> Survey<'a> {
         }
         bar.finish_and_clear();
         drop(archived);
+        let of_disks = survey.evidence.witnesses().map(|(_, disk)| disk.served_branch());
+        survey.evidence.served = of_disks.fold(survey.highest_branch, Ord::max);
         Ok(Self { listed, ..survey })
     }
 
@@ -191,7 +217,9 @@ impl<'a> Survey<'a> {
         parents: &[Arc<RecordHeader>],
         longest_stop_days: u16,
     ) -> Result<Vec<SlotInfo>> {
-        let mut remains = self.remains(slot).await?;
+        let (mut remains, stranded) = (self.pieces(slot).await?, self.stranded(slot).await?);
+        let archived = Vec::from_iter(stranded.headers.iter().map(|info| info.header.hash()));
+        remains.merge(stranded);
         let made = remains.rehead(
             &cluster.params,
             parents.iter().filter(|parent| parent.slot() + 1 == slot),
@@ -201,14 +229,16 @@ impl<'a> Survey<'a> {
             remains.headers.extend(made.iter().cloned());
             self.reheaded.insert(slot, made);
         }
-        let Evidence { tree, disks, restores, .. } = &mut self.evidence;
+        let Evidence { tree, disks, earlier, restores, .. } = &mut self.evidence;
         for info in &remains.headers {
             self.highest_branch = self.highest_branch.max(info.header.env.branch);
             if info.is_final {
-                tree.add(info, Sources { archives: 0, disks: remains.record(&info.header).is_some() }, false);
+                let sources = Sources { archives: 0, disks: remains.record(&info.header).is_some() };
+                tree.add(info, sources, archived.contains(&info.header.hash()));
             }
         }
-        let heads = disks.values().map(|disk| (disk.newest_final, disk.is_labelled));
+        let disks = disks.values().chain(earlier.iter().map(|(_, disk)| disk));
+        let heads = disks.map(|disk| (disk.newest_final, disk.is_labelled));
         for (point, is_labelled) in heads.chain(restores.iter().map(|mark| (mark.base, true))) {
             if let Some(point) = point.filter(|point| point.slot == slot) {
                 tree.add_point(point, is_labelled);
@@ -217,14 +247,44 @@ impl<'a> Survey<'a> {
         Ok(remains.headers)
     }
 
-    /// What all disks, and the last restore, have of a slot.
+    /// Of the disks that are there, and of those that earlier restores saw.
+    pub fn inventories(&self) -> impl Iterator<Item = &Inventory> {
+        self.round.inventories.values().chain(&self.earlier.inventories)
+    }
+
+    /// All that is left of a slot, but for the archive's record.
     pub async fn remains(&self, slot: Slot) -> Result<Remains> {
+        let mut remains = self.pieces(slot).await?;
+        remains.merge(self.stranded(slot).await?);
+        Ok(remains)
+    }
+
+    /// The whole records of a slot that earlier restores set aside.
+    async fn stranded(&self, slot: Slot) -> Result<Remains> {
+        let mut remains = Remains::default();
+        for copy in self.earlier.records.get(&slot).into_iter().flatten() {
+            match self.round.archive.stranded(copy).await {
+                Ok((info, record)) => {
+                    remains.headers.push(info);
+                    remains.blocks.extend(record.blocks);
+                }
+                Err(error) if error.is_loss() => {}
+                Err(error) => return Err(Error::Unreadable(slot, error.to_string())),
+            }
+        }
+        Ok(remains)
+    }
+
+    /// What all disks, and the last restore, have of a slot.
+    async fn pieces(&self, slot: Slot) -> Result<Remains> {
         let mut remains =
             Remains { headers: self.reheaded.get(&slot).cloned().unwrap_or_default(), ..Remains::default() };
         let gathered =
             BTreeSet::from_iter(self.round.inventories.values().filter_map(|it| it.pieces.get(&slot)));
-        let planned = BTreeSet::from_iter(self.round.last_plans.iter().flat_map(|plan| plan.pieces(slot)));
-        for name in gathered.union(&planned) {
+        let planned = self.round.last_plans.iter().flat_map(|plan| plan.pieces(slot));
+        for name in
+            BTreeSet::from_iter(self.inventories().filter_map(|it| it.pieces.get(&slot)).chain(planned))
+        {
             match self.round.archive.take(PIECES, name).await {
                 Ok(piece) => remains.merge(piece),
                 // The operator may remove the last restore's pieces once the network has gone on.
@@ -237,8 +297,7 @@ impl<'a> Survey<'a> {
 
     /// The records of a slot that nodes other than voters have.
     pub async fn announced(&self, slot: Slot) -> Result<BTreeSet<RecordHash>> {
-        let (others, mut records) =
-            (self.round.inventories.values().filter(|it| it.ledger.is_none()), BTreeSet::new());
+        let (others, mut records) = (self.inventories().filter(|it| it.ledger.is_none()), BTreeSet::new());
         for name in others.filter_map(|it| it.pieces.get(&slot)) {
             let piece: Remains = self.round.archive.take(PIECES, name).await?;
             records.extend(piece.headers.iter().map(|info| info.header.hash()));
@@ -348,10 +407,10 @@ impl<'a> Survey<'a> {
             let is_readable = |slot: &Slot| !self.unreadable.contains_key(&(*slot, index));
             let is_other = |slot: &Slot| path.at(*slot).is_none_or(|span| !span.sources.has_archive(index));
             // Oldest first, so that a run which is cut short leaves the newest to show what was final.
-            for slot in self.listed[index].iter().copied().filter(is_readable).filter(is_other) {
-                archive.set_aside(slot).await?;
-                count += 1;
-            }
+            let others =
+                Vec::from_iter(self.listed[index].iter().copied().filter(is_readable).filter(is_other));
+            self.round.set_aside(archive, &others).await?;
+            count += others.len();
             for span in path.spans().filter(|span| span.sources.disks) {
                 for slot in (span.first..=span.last.slot).filter(is_readable) {
                     if span.sources.has_archive(index) {
@@ -379,13 +438,16 @@ impl<'a> Survey<'a> {
 fn outline(
     cluster: &Cluster,
     round: &Round,
+    earlier: &Earlier,
     listed: &[BTreeSet<Slot>],
     consent: Consent,
 ) -> Result<(BTreeSet<Slot>, Evidence)> {
     let disks =
         BTreeMap::from_iter(round.inventories.iter().map(|(node, it)| (node.clone(), it.holdings.clone())));
-    let mut slots = BTreeSet::from_iter(round.inventories.values().flat_map(|it| it.pieces.keys().copied()));
-    slots.extend(disks.values().filter_map(|disk| Some(disk.newest_final?.slot)));
+    let all = || round.inventories.values().chain(&earlier.inventories);
+    let mut slots =
+        BTreeSet::from_iter(all().flat_map(|it| it.pieces.keys()).chain(earlier.records.keys()).copied());
+    slots.extend(all().filter_map(|it| Some(it.holdings.newest_final?.slot)));
     // The record that an old restore ended at may have been moved off since, and then tells nothing.
     let is_known = |slot| listed.iter().chain([&slots]).any(|slots| slots.contains(&slot));
     let is_telling = |base: &Point| is_known(base.slot) || base.slot > round.newest_archived;
@@ -393,21 +455,33 @@ fn outline(
     let restores = Vec::from_iter(round.last_plans.iter().map(|plan| telling(plan.mark)));
     slots.extend(restores.iter().filter_map(|mark| Some(mark.base?.slot)));
 
-    let ends = disks.values().flat_map(|disk| &disk.marks).chain(&restores).map(|mark| mark.from - 1);
+    let ends = all().flat_map(|it| &it.holdings.marks).chain(&restores).map(|mark| mark.from - 1);
     let named = consent.to.into_iter().chain(consent.bridged());
     let tree = Tree::new(&cluster.params, ends.chain(named.map(|it| it.slot)).collect());
     let chains = cluster.params.all_chains().iter();
     let shards = chains.flat_map(|chain| Shard::all(chain, cluster.shard_bits(chain))).collect();
-    let (snapshots, newest_archived) = (BTreeMap::new(), round.newest_archived);
     let mut places = BTreeMap::new();
     for (disk, ledger) in round.inventories.iter().filter_map(|(disk, it)| Some((disk, it.ledger.as_ref()?)))
     {
         places.insert(disk.clone(), Ledger::decode(ledger)?.place());
     }
-    let unread_anchors = Vec::new();
+    let (snapshots, unread_anchors, served) = Default::default();
+    let newest_archived = round.newest_archived;
+    let earlier = earlier.inventories.iter().map(|it| (it.disk.clone(), it.holdings.clone())).collect();
     Ok((
         slots,
-        Evidence { tree, disks, places, restores, snapshots, shards, newest_archived, unread_anchors },
+        Evidence {
+            tree,
+            disks,
+            places,
+            earlier,
+            served,
+            restores,
+            snapshots,
+            shards,
+            newest_archived,
+            unread_anchors,
+        },
     ))
 }
 

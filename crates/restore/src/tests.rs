@@ -140,6 +140,8 @@ impl Mix {
             tree,
             disks: self.disks.clone(),
             places: self.places.clone(),
+            earlier: Vec::new(),
+            served: Branch::MAX,
             restores: self.restores.clone(),
             snapshots: [(shard(), snapshots)].into(),
             shards: vec![shard()],

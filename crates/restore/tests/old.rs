@@ -9,7 +9,7 @@ use flotilla_protocol::{
     cluster::{Cluster, Role},
     codec,
 };
-use flotilla_restore::{Consent, Point, restore};
+use flotilla_restore::{Consent, Point, plan};
 use object_store::{memory::InMemory, path::Path};
 use std::sync::Arc;
 
@@ -71,9 +71,10 @@ impl Old {
 
     /// Gives the report or the refusal.
     async fn restore(&self) -> String {
-        let report =
-            restore(&self.cluster, &self.archive, Vec::new(), &[], &["log-0".into()], self.consent).await;
-        report.map_or_else(|refusal| refusal.to_string(), |report| report.text)
+        match plan(&self.cluster, &self.archive, &[], &[], &["log-0".into()], self.consent).await {
+            Ok(plan) => plan.apply(&self.archive, Vec::new()).await.unwrap(),
+            Err(refusal) => refusal.to_string(),
+        }
     }
 
     /// How many headers a restore leaves unread, give or take one in 256.

@@ -10,7 +10,7 @@ use flotilla_protocol::{
     cluster::{Cluster, Role},
     codec,
 };
-use flotilla_restore::{Consent, Point, restore};
+use flotilla_restore::{Consent, Point, plan};
 use std::{fs, os::unix::net::UnixListener, path::PathBuf, sync::Arc};
 use tempfile::TempDir;
 
@@ -69,8 +69,8 @@ impl Gapped {
     async fn restore(&self, to: Option<usize>, force: bool) -> Result<String, String> {
         let consent =
             Consent { to: to.map(|slot| Point::of(&self.headers[slot])), force, ..Consent::default() };
-        let report = restore(&self.cluster, &self.archive, Vec::new(), &[], &["log-0".into()], consent).await;
-        report.map(|report| report.text).map_err(|refusal| refusal.to_string())
+        let plan = plan(&self.cluster, &self.archive, &[], &[], &["log-0".into()], consent).await;
+        Ok(plan.map_err(|refusal| refusal.to_string())?.apply(&self.archive, Vec::new()).await.unwrap())
     }
 }
 

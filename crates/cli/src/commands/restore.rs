@@ -13,7 +13,7 @@ use flotilla_protocol::{
     cluster::{Cluster, NodeSpec},
     codec,
 };
-use flotilla_restore::{Consent, Disk, Error, Point, storing_nodes};
+use flotilla_restore::{Consent, Disk, Error, Point, Void, storing_nodes};
 use std::{fs, net::IpAddr, os::unix::fs::MetadataExt, path::PathBuf};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -103,9 +103,15 @@ pub async fn run(
     let consent =
         bridged::limit(&dir, Consent { to, force, replace_log, longest_stop_days, ..Consent::default() })
             .context("no node's data was changed: cannot read the bridge's last checkpoint")?;
-    let report = flotilla_restore::restore(&cluster, &archive, disks, &remembered, &without, consent)
+    let plan = flotilla_restore::plan(&cluster, &archive, &disks, &remembered, &without, consent)
         .await
         .map_err(explain)?;
+    // Enough voters may get their logs to start, though this run fails.
+    if let Some(void) = plan.void(&archive).await.map_err(explain)? {
+        list_void(&dir, void)?;
+    }
+    let applied = plan.apply(&archive, disks).await;
+    let report = applied.inspect_err(|_| plan.losses().for_each(|line| println!("{line}")))?;
     if archiving != cluster {
         dir.save_config(&archiving)?;
         println!(
@@ -113,17 +119,25 @@ pub async fn run(
             dir.own_archive().display()
         );
     }
-    if let Some((history, lines)) = report.void {
-        let path = dir.path().join(format!("void-{history}.txt"));
-        files::write(&path, lines)?;
-        println!("{} lists the transactions that are void, in the order to send them again", path.display());
-    }
-    println!("{}", report.text);
+    println!("{report}");
     match has_every_disk {
         true => println!("the nodes can be started as usual"),
         false => println!(
             "start the nodes once every machine that has log or chain nodes has printed the line above"
         ),
+    }
+    Ok(())
+}
+
+fn list_void(dir: &ClusterDir, Void { history, lines, replaced }: Void) -> Result<()> {
+    let name = |history| format!("void-{history}.txt");
+    if let Some(lines) = lines {
+        let path = dir.path().join(name(history));
+        files::write(&path, lines)?;
+        println!("{} lists the transactions that are void, in the order to send them again", path.display());
+    }
+    for name in replaced.into_iter().map(name).filter(|name| dir.path().join(name).exists()) {
+        fs::rename(dir.path().join(&name), dir.path().join(format!("replaced-{name}")))?;
     }
     Ok(())
 }

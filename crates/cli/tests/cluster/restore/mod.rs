@@ -1,5 +1,6 @@
 //! What is final stays so, whatever happens to the disks.
 
+mod again;
 mod damage;
 mod first_start;
 mod histories;

@@ -14,7 +14,7 @@ fn stored_frames(network: &Network, voter: &str) -> (std::path::PathBuf, Vec<u8>
 }
 
 /// Damages the body that has so many after it.
-fn damage_frame(network: &Network, voter: &str, later: usize) {
+pub(super) fn damage_frame(network: &Network, voter: &str, later: usize) {
     let (path, mut bytes, starts) = stored_frames(network, voter);
     bytes[starts[starts.len() - 1 - later] + 70] ^= 1;
     fs::write(path, bytes).unwrap();
@@ -263,7 +263,7 @@ fn the_last_restores_pieces_may_be_removed_once_the_network_has_gone_on() {
 }
 
 /// For a cluster with no verifier. All that is final is then archived.
-fn stop_once_finality_has(cluster: &mut Cluster) {
+pub(super) fn stop_once_finality_has(cluster: &mut Cluster) {
     until("all that is verified is archived", || {
         let status = cluster.status();
         (status["archived_slot"] == status["verified_slot"]).then_some(())
