@@ -8,6 +8,9 @@ use std::{collections::HashSet, fmt, ops::RangeInclusive};
 pub const CONFIG_VERSION: u32 = 1;
 /// Three copies of a frame outlast any minority of the most. An even number survives no more than one fewer does.
 pub const VOTERS: RangeInclusive<usize> = 3..=6;
+/// How many of a role a cluster needs. It takes two verifiers to settle a dispute.
+pub const FEWEST: [(Role, usize); 4] =
+    [(Role::Log, 3), (Role::Builder, 1), (Role::Verifier, 2), (Role::Gateway, 1)];
 pub const MAX_ARCHIVES: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -169,10 +172,8 @@ impl Cluster {
         }
         self.params.chain_ids.check().map_err(|wanted| ConfigError::Param("chain_id_base", wanted.into()))?;
         self.params.rules.check()?;
-        // Two verifiers are needed to settle a dispute.
-        let least = [(Role::Log, 3), (Role::Builder, 1), (Role::Verifier, 2), (Role::Gateway, 1)];
         if let Some((role, count)) =
-            least.into_iter().find(|(role, count)| self.with_role(*role).count() < *count)
+            FEWEST.into_iter().find(|(role, count)| self.with_role(*role).count() < *count)
         {
             return Err(ConfigError::TooFew(role, count));
         }

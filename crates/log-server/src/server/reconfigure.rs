@@ -9,7 +9,10 @@ use flotilla_log::{
     messages::{CHANGE_LEASE, ChangeNodes, LogNodes, Obstacle, Step, StoreInfo},
 };
 use flotilla_net::{Revocations, control::IsAmong};
-use flotilla_protocol::{Slot, cluster::VOTERS};
+use flotilla_protocol::{
+    Slot,
+    cluster::{FEWEST, VOTERS},
+};
 use futures::future::join_all;
 use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 use tokio::time::sleep;
@@ -87,7 +90,24 @@ pub(super) async fn retire(voter: &Voter, name: String) -> Result<(), Obstacle> 
     if voter.log_nodes()?.id_of(&name).is_some() {
         return Err(Obstacle::Refused(format!("{name} holds frames")));
     }
+    // A new leader may have yet to apply the last retirement.
+    voter.read_confirmed(|_| ()).await?;
+    check_spare(voter, &name).map_err(Obstacle::Refused)?;
     record(voter, MembersCommand::Retire(name)).await.inspect(|()| voter.publish_roll())
+}
+
+/// The operator's config may be stale, or another node may be leaving at the same time.
+fn check_spare(voter: &Voter, name: &str) -> Result<(), String> {
+    for (role, fewest) in FEWEST {
+        let mut able = voter.with_role(role);
+        able.retain(|node| !node.sends_only);
+        if able.len() <= fewest && able.iter().any(|node| node.name == name) {
+            return Err(format!(
+                "too few nodes would be left to do the work of {name}; first start another {role}"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// A log with no quorum could not take the entry that reissues a key. The caller holds the turn for changes.

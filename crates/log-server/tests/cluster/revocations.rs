@@ -90,3 +90,20 @@ async fn a_restored_log_waits_for_the_operator_if_one_node_remembers_a_revocatio
         eventually("the operator's list", listed).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_two_retirements_at_once_only_the_one_that_leaves_enough_is_made() {
+    let mut config = config(3);
+    config.nodes.retain(|node| node.role == Role::Log);
+    config
+        .nodes
+        .extend([specs(Role::Builder, 2), specs(Role::Verifier, 3), specs(Role::Gateway, 2)].concat());
+    let log = start(config).await;
+    let operator = log.operator();
+    for names in [["builder-0", "builder-1"], ["verifier-0", "verifier-1"], ["gateway-0", "gateway-1"]] {
+        let outcomes = futures::future::join_all(names.map(|name| operator.retire(name))).await;
+        let made = outcomes.iter().position(Result::is_ok).unwrap();
+        assert!(matches!(&outcomes[1 - made], Err(ChangeError::Refused(why)) if why.contains("too few")));
+        assert_eq!(operator.retire(names[made]).await, Ok(()), "it may be repeated");
+    }
+}
