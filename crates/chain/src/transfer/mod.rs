@@ -44,7 +44,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// How long a [`Pin`] lasts unless it is repeated.
 const PIN_LAPSE: Duration = Duration::from_secs(60);
-/// How often a job reads snapshots again, two seconds apart, before it takes a failing one for lost.
+/// How often a job lists or reads snapshots again, two seconds apart, before it does without.
 const SNAPSHOT_RETRIES: u32 = 12;
 const RECORDS_AT_ONCE: usize = 4;
 
@@ -172,9 +172,24 @@ impl<'a> Job<'a> {
         finalized: Slot,
         retries: &mut u32,
     ) -> Result<Option<Ledger>, Failure> {
+        let mut unlisted = None;
         for source in snapshot::snapshot_sources(shard) {
             let mut failed = Vec::new();
-            while let Some(name) = snapshot::newest(self.log, source, &failed).await? {
+            loop {
+                let name = match snapshot::newest(self.log, source, &failed).await {
+                    Ok(Some(name)) => name,
+                    Ok(None) => break,
+                    // It takes every archive to say that there is none.
+                    Err(failure) if *retries == 0 => {
+                        unlisted = Some(failure);
+                        break;
+                    }
+                    Err(failure) => {
+                        failure.report("cannot list a shard's snapshots")?;
+                        wait_to_retry(retries).await;
+                        continue;
+                    }
+                };
                 let failure = match self.read_snapshot(shard, source, &name, finalized).await {
                     Ok(ledger) => return Ok(Some(ledger)),
                     Err(failure @ Failure::NoRoom { .. }) => return Err(failure),
@@ -185,12 +200,21 @@ impl<'a> Job<'a> {
                 if is_lost {
                     failed.push(name);
                 } else {
-                    *retries -= 1;
-                    tokio::time::sleep(Duration::from_secs(2)).await;
+                    wait_to_retry(retries).await;
                 }
             }
         }
-        Ok(None)
+        // A replay waits for ever for a record, so it must not take the place of a snapshot that is only out of reach.
+        match unlisted {
+            Some(failure) if !self.can_replay(shard).await => Err(failure),
+            _ => Ok(None),
+        }
+    }
+
+    /// Whether the first record can be read now. Records are moved off oldest first.
+    async fn can_replay(&self, shard: Shard) -> bool {
+        let Ok((header, _)) = final_record(self.log, 1).await else { return false };
+        RecordReader::new(self.log.clone()).read(&header, [shard.chain].into_iter().collect()).await.is_ok()
     }
 
     /// A shard that is cut from an older snapshot has no verified root until its split, so it is replayed past that.
@@ -285,6 +309,11 @@ impl<'a> Job<'a> {
         let (settings, history, indexed) = (self.settings.clone(), self.history.clone(), self.held.clone());
         in_thread(move || Ledger::joining(settings, history, head, indexed)).await
     }
+}
+
+async fn wait_to_retry(retries: &mut u32) {
+    *retries -= 1;
+    tokio::time::sleep(Duration::from_secs(2)).await;
 }
 
 /// Applies the final records up to `slot`.

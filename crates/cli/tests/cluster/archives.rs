@@ -3,11 +3,11 @@
 use crate::{
     SWAP_ON,
     directory::{Plan, SMALL, set_archive, trade_and_archive},
-    harness::{Cluster, exits, flotilla, until},
+    harness::{Cluster, Restarted, exits, flotilla, until, within},
     trade,
 };
 use serde_json::json;
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 fn url(path: impl AsRef<Path>) -> String {
     format!("file://{}", path.as_ref().display())
@@ -121,6 +121,29 @@ fn no_scrub_pass_counts_while_an_archive_is_away_or_lacks_an_object() {
     fs::rename(&second, &away).unwrap();
     until("it notices", || (count("failures") > failures + 1.0).then_some(()));
     let passes = count("scrub_passes");
-    std::thread::sleep(std::time::Duration::from_secs(15));
+    std::thread::sleep(Duration::from_secs(15));
     assert_eq!(count("scrub_passes"), passes);
+}
+
+#[test]
+fn a_shard_with_no_snapshot_is_rebuilt_while_one_of_two_archives_is_away() {
+    let mut cluster = Cluster::up(&SMALL);
+    assert!(cluster.stop());
+    let [second, away] = ["second", "away"].map(|name| cluster.dir.path().join(name));
+    fs::create_dir(&second).unwrap();
+    exits(0, &mut cluster.command(&["plan", "--add", "--archive", &url(&second)]));
+    cluster.resume(&[]);
+    trade_and_archive(&cluster, 0);
+    fs::rename(&second, &away).unwrap();
+    let holders = Vec::from_iter(cluster.nodes().into_iter().filter(|node| node.role == "chain"));
+    holders.iter().for_each(|node| node.kill());
+    for node in &holders {
+        until("it has ended", || (!node.is_running()).then_some(()));
+        fs::remove_dir_all(cluster.dir.path().join("data").join(&node.name)).unwrap();
+    }
+    let _started = Vec::from_iter(holders.iter().map(Restarted::once_stopped));
+    let sealed = cluster.status()["sealed_slot"].as_u64().unwrap();
+    within(Duration::from_secs(120), "finality goes on", || {
+        (cluster.status()["final_slot"].as_u64()? > sealed + 1).then_some(())
+    });
 }
