@@ -169,3 +169,15 @@ fn pause_succeeds_only_once_it_holds() {
     until("it holds", || cluster.command(&["pause"]).output().unwrap().status.success().then_some(()));
     until("sends are refused", || (refusal(&cluster, 0) == "paused").then_some(()));
 }
+
+#[test]
+fn a_missing_file_does_not_lift_the_bridges_cap_on_the_base_fee() {
+    let mut cluster = up();
+    assert!(cluster.stop());
+    let path = |name| cluster.dir.path().join(name);
+    let config = std::fs::read_to_string(path("config.toml")).unwrap();
+    std::fs::remove_file(path("genesis.json")).unwrap();
+    assert!(run(&cluster, 1, "params set base_fee=200000000").contains("genesis.json"));
+    std::fs::write(path("config.toml"), format!("bridge = true\n{config}")).unwrap();
+    assert!(run(&cluster, 1, "params set base_fee=200000000").contains("can be at most 100000000 wei"));
+}
