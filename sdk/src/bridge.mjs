@@ -1,9 +1,10 @@
 // The bridge to Ethereum. A token is always named by its address there, and ETH by the zero address.
 
-import { encodeFunctionData, parseAbi, parseEventLogs, zeroAddress } from "viem";
-import { getTransactionReceipt, readContract } from "viem/actions";
+import { encodeFunctionData, parseAbi, parseEventLogs, TransactionReceiptNotFoundError, zeroAddress } from "viem";
+import { readContract } from "viem/actions";
+import { findReceipt } from "./gateway.mjs";
 import { getTransactionStatus } from "./lookups.mjs";
-import { wholeNumber } from "./numbers.mjs";
+import { refuseSurplus, wholeNumber } from "./numbers.mjs";
 import { run, systemAbi, systemAddress } from "./system.mjs";
 
 /** @import { Address, Client, Hash, Hex } from "viem" */
@@ -49,7 +50,8 @@ export const portalAbi = parseAbi([
  * @param {{ chainId: ChainId, token?: Address, amount: bigint, to: Address }} withdrawal
  * @returns {{ to: Address, data: Hex, value: bigint }}
  */
-export function withdrawal({ chainId, token = zeroAddress, amount: given, to }) {
+export function withdrawal({ chainId, token = zeroAddress, amount: given, to, ...rest }) {
+  refuseSurplus(rest, "a withdrawal");
   const amount = wholeNumber("amount", given);
   const data = encodeFunctionData({ abi: bridgeAbi, functionName: "withdraw", args: [token, amount, to] });
   const [first, value] = [(BigInt(chainId) / 100n) * 100n + 1n, token === zeroAddress ? amount : 0n];
@@ -64,8 +66,11 @@ export function withdrawal({ chainId, token = zeroAddress, amount: given, to }) 
  */
 export async function getClaims(client, { ethereum, hash }) {
   // A reorg can change a withdrawal's index.
-  if ((await getTransactionStatus(client, { hash })).state !== "final") return null;
-  const logs = (await getTransactionReceipt(client, { hash })).logs.filter(({ address }) => address === bridgeAddress);
+  const status = await getTransactionStatus(client, { hash });
+  if (status.state !== "final") return null;
+  const receipt = await findReceipt(client, hash, status);
+  if (!receipt) throw new TransactionReceiptNotFoundError({ hash });
+  const logs = receipt.logs.filter(({ address }) => address === bridgeAddress);
   const indexes = parseEventLogs({ abi: bridgeAbi, eventName: "Withdrawn", logs }).map(({ args }) => args.index);
 
   // Once the network has ended, a follower refuses `latest`.

@@ -4,7 +4,7 @@ import { decodeFunctionData, encodeFunctionData, formatTransactionRequest, isAdd
 import { parseAccount } from "viem/utils";
 import { RefusedError, RevertedError } from "./errors.mjs";
 import { read, replyOf } from "./gateway.mjs";
-import { amountOf, optionalNumber } from "./numbers.mjs";
+import { amountOf, optionalNumber, refuseSurplus } from "./numbers.mjs";
 import { isOpenProxy } from "./proxies.mjs";
 import { declaration, run, systemAbi, systemAddress } from "./system.mjs";
 
@@ -62,8 +62,7 @@ export async function declareChains(client, parameters) {
  */
 export async function declare(client, parameters, { signerPays }) {
   let { account, chainIds, declareBy, gas, maxFeePerGas, abi, signal, to, data, value, authorizationList, ...rest } = parameters;
-  const surplus = Object.entries(rest).find(([, given]) => given !== undefined);
-  if (surplus) throw new TypeError(`${surplus[0]} is not a parameter of this action`);
+  refuseSurplus(rest, "this action");
   [gas, maxFeePerGas, value] = [optionalNumber("gas", gas), optionalNumber("maxFeePerGas", maxFeePerGas), amountOf(parameters)];
   if (!to && (!data || data === "0x")) throw new TypeError("a call needs `to`, or `data` to create a contract");
   // A payment's memo would run as a constructor, and the coin would be lost.

@@ -1,10 +1,11 @@
 // Reads from a gateway.
 
-import { createClient, formatTransactionReceipt, http } from "viem";
+import { createClient, formatTransactionReceipt, http, toHex } from "viem";
 import { defaultSignal, jittered, sleep, unlessAborted } from "./waits.mjs";
 
 /** @import { Client, Hash, Transport } from "viem" */
 /** @import { Receipt } from "./errors.mjs" */
+/** @import { TransactionStatus } from "./lookups.mjs" */
 /** @typedef {{ code: number, details: string, data?: { reason?: string, retryAfterMs?: number } }} ErrorReply */
 
 /**
@@ -83,9 +84,26 @@ export async function read(client, method, params, signal = defaultSignal()) {
  */
 export const getStatus = (client, signal) => read(client, "flotilla_getStatus", [], signal);
 
-/** @param {Client} client @param {Hash} hash @param {AbortSignal} signal @returns {Promise<Receipt | undefined>} */
-export async function findReceipt(client, hash, signal) {
-  const receipt = await read(client, "eth_getTransactionReceipt", [hash], signal);
+/** @param {TransactionStatus} status */
+const hasExecuted = ({ state }) => state === "executed" || state === "final";
+
+/**
+ * The receipt that stands. A proxy may have cached one that a reorg has since revoked. So unless the status shows that
+ * there was never another, a receipt counts only if its block is the chain's.
+ * @param {Client} client @param {Hash} hash @param {TransactionStatus} status @param {AbortSignal} [signal]
+ * @returns {Promise<Receipt | undefined>}
+ */
+export async function findReceipt(client, hash, status, signal) {
+  let receipt = await read(client, "eth_getTransactionReceipt", [hash], signal);
+  if (receipt && (!hasExecuted(status) || status.revisions > 0)) {
+    const block = await read(client, "eth_getHeaderByNumber", [status.slot ? toHex(status.slot) : receipt.blockNumber], signal);
+    if (!block) throw new Error("the node lacks its receipt's block");
+    if (block.hash !== receipt.blockHash) {
+      /** @type {{ transactionHash: Hash }[]} */
+      const receipts = hasExecuted(status) ? await read(client, "eth_getBlockReceipts", [block.hash], signal) : [];
+      receipt = receipts.find(({ transactionHash }) => transactionHash === hash.toLowerCase());
+    }
+  }
   return receipt ? formatTransactionReceipt(receipt) : undefined;
 }
 
@@ -96,9 +114,8 @@ export async function findReceipt(client, hash, signal) {
  * @param {Client} client @param {Hash} hash @param {T} absent @param {AbortSignal} signal @returns {Promise<Receipt | T | undefined>}
  */
 export async function fateOnceClosed(client, hash, absent, signal) {
-  const receipt = await findReceipt(client, hash, signal);
-  if (receipt) return receipt;
-  const { state, searchedThrough } = await read(client, "flotilla_getTransactionStatus", [hash], signal);
-  if (state === "executed" || state === "final") return findReceipt(client, hash, signal);
-  return (state === "unknown" || state === "dropped") && searchedThrough === undefined ? absent : undefined;
+  /** @type {TransactionStatus} */
+  const status = await read(client, "flotilla_getTransactionStatus", [hash], signal);
+  const isAbsent = (status.state === "unknown" || status.state === "dropped") && status.searchedThrough === undefined;
+  return (await findReceipt(client, hash, status, signal)) ?? (isAbsent ? absent : undefined);
 }

@@ -1,12 +1,13 @@
 // Sends with a key that the application holds.
 
-import { bytesToBigInt, bytesToHex } from "viem";
+import { bytesToBigInt, bytesToHex, formatTransactionRequest, isAddressEqual } from "viem";
 import { declareChains } from "./declare.mjs";
 import { storeAndDeliver } from "./deliver.mjs";
 import { LIFETIME_MS, expiryItem, readClock } from "./expiry.mjs";
-import { read } from "./gateway.mjs";
+import { read, replyOf } from "./gateway.mjs";
 import { nextNonce } from "./nonces.mjs";
 import { optionalNumber } from "./numbers.mjs";
+import { systemAddress } from "./system.mjs";
 import { defaultSignal, unlessAborted } from "./waits.mjs";
 
 /** @import { AccessList, Client, LocalAccount, TransactionSerializable } from "viem" */
@@ -34,7 +35,16 @@ export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expi
   async function paysOnlyFor(plain, expiring) {
     if (maxFeePerGas === undefined) return false;
     const left = BigInt(await read(client, "eth_getBalance", [signer.address, "latest"], signal)) - (plain.value ?? 0n);
-    return plain.gas * maxFeePerGas <= left && left < expiring.gas * maxFeePerGas;
+    if (left < expiring.gas * maxFeePerGas) return plain.gas * maxFeePerGas <= left;
+    // A run's legs and the signer's own code spend its coin too.
+    if (!plain.to || !(isAddressEqual(plain.to, systemAddress) || isAddressEqual(plain.to, signer.address))) return false;
+    /** @param {DeclaredCall} tried */
+    const outcomeOf = (tried) =>
+      read(client, "eth_call", [formatTransactionRequest({ ...tried, from: signer.address, maxFeePerGas }), "latest"], signal).then(
+        () => "success",
+        (error) => (replyOf(error)?.code === 3 ? "reverted" : "unknown"),
+      );
+    return (await outcomeOf(expiring)) === "reverted" && (await outcomeOf(plain)) === "success";
   }
 
   /** @param {() => void} [endTurn] */

@@ -19,3 +19,9 @@ export function amountOf(call) {
   const hasPurpose = (call.data ?? "0x") !== "0x" || call.authorizationList !== undefined;
   return call.value === undefined && (hasPurpose || !("value" in call)) ? undefined : wholeNumber("value", call.value);
 }
+
+/** A misspelt field would leave an amount or a token at its default. @param {object} rest @param {string} owner */
+export function refuseSurplus(rest, owner) {
+  const surplus = Object.entries(rest).find(([, given]) => given !== undefined);
+  if (surplus) throw new TypeError(`${surplus[0]} is not a parameter of ${owner}`);
+}

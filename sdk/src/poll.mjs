@@ -1,8 +1,8 @@
 // Follows a transaction by its hash. No failed read says anything of its outcome.
 
-import { isHash, toHex } from "viem";
+import { isHash } from "viem";
 import { DroppedError, UnknownOutcomeError, untilProved } from "./errors.mjs";
-import { findReceipt, getStatus, nodesOf, read } from "./gateway.mjs";
+import { findReceipt, getStatus, nodesOf } from "./gateway.mjs";
 import { getTransactionStatus } from "./lookups.mjs";
 import { defaultSignal, sleep } from "./waits.mjs";
 
@@ -28,12 +28,9 @@ async function poll(client, { hash, signal = defaultSignal() }, states) {
     let finalSlot = -1;
     try {
       if (droppedBy < Infinity) ({ finalSlot } = await getStatus(node, signal));
-      const { state, slot, revisions, searchedThrough } = await getTransactionStatus(node, { hash, signal });
-      const receipt = states.includes(state) && (await findReceipt(node, hash, signal));
-      // A proxy may have cached a receipt that a reorg has since revoked.
-      if (receipt && revisions > 0 && receipt.blockHash !== (await read(node, "eth_getHeaderByNumber", [toHex(slot ?? 0)], signal)).hash) {
-        throw new Error("its receipt is from a block that a reorg replaced");
-      }
+      const status = await getTransactionStatus(node, { hash, signal });
+      const { state, searchedThrough } = status;
+      const receipt = states.includes(state) && (await findReceipt(node, hash, status, signal));
       if (receipt) return receipt;
       cause = new Error(`its state is "${state}"${receipt === false ? "" : ", but it has no receipt on this chain"}`);
       // A follower that has lost its gateway would say so for ever.

@@ -1,9 +1,9 @@
 // The system contract, and the calls that it takes.
 
 import { encodeFunctionData, parseAbi, toHex } from "viem";
-import { amountOf } from "./numbers.mjs";
+import { amountOf, refuseSurplus, wholeNumber } from "./numbers.mjs";
 
-/** @import { Abi, AccessList, Address, ContractFunctionArgs, ContractFunctionName, ContractFunctionParameters, EncodeFunctionDataParameters, Hex } from "viem" */
+/** @import { Abi, AccessList, Address, ContractFunctionArgs, ContractFunctionName, ContractFunctionParameters, Hex } from "viem" */
 /** @typedef {number | bigint} ChainId */
 /** @typedef {{ chainId: ChainId, to: Address, value?: bigint, data?: Hex }} Leg */
 /** @typedef {"nonpayable" | "payable"} Writing */
@@ -47,7 +47,11 @@ export function declaration(chainIds) {
  * @returns {{ to: Address, data: Hex }}
  */
 export function run(...legs) {
-  const whole = legs.map((it) => ({ chainId: BigInt(it.chainId), to: it.to, value: amountOf(it) ?? 0n, data: it.data ?? "0x" }));
+  const whole = legs.map((it) => {
+    const { chainId, to, value: _, data, ...rest } = it;
+    refuseSurplus(rest, "a leg");
+    return { chainId: wholeNumber("chainId", chainId), to, value: amountOf(it) ?? 0n, data: data ?? "0x" };
+  });
   return { to: systemAddress, data: encodeFunctionData({ abi: systemAbi, functionName: "run", args: [whole] }) };
 }
 
@@ -60,6 +64,7 @@ export function run(...legs) {
  * @returns {Leg}
  */
 export function leg(call) {
-  const data = encodeFunctionData(/** @type {EncodeFunctionDataParameters} */ (call));
-  return { chainId: call.chainId, to: call.address, value: call.value, data };
+  const { abi, address, functionName, args, chainId, value, ...rest } = /** @type {ContractFunctionParameters & { chainId: ChainId, value?: bigint }} */ (call);
+  refuseSurplus(rest, "a leg");
+  return { chainId, to: address, value, data: encodeFunctionData({ abi, functionName, args }) };
 }

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { bridgeAbi, bridgeAddress, createSender, declareChains, decodeRevert, defineNetwork, getClaims, getCoinPayments, RefusedError, resend, run, send, UnknownOutcomeError, waitForFinality, withdrawal } from "@flotilla/sdk";
+import { bridgeAbi, bridgeAddress, createSender, declareChains, decodeRevert, defineNetwork, getClaims, getCoinPayments, leg, RefusedError, resend, run, send, UnknownOutcomeError, waitForFinality, withdrawal } from "@flotilla/sdk";
 import { concat, createClient, custom, encodeEventTopics, fallback, http, keccak256, parseTransaction, toHex } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { waitForTransactionReceipt } from "viem/actions";
@@ -517,6 +517,41 @@ test("a cached receipt from before a reorg does not pass as final", async () => 
     eth_getTransactionReceipt: [result({ status: "0x0", blockHash: revoked }), result({ status: "0x1", blockHash: standing })],
   });
   assert.equal((await waitForFinality(client, { hash })).status, "success");
+});
+
+test("a proxy that keeps a revoked receipt for ever changes no outcome", async () => {
+  const raw = await connect(http(url)).account.signTransaction({ to: payment.to, chainId: chain.id, nonce: 7, maxFeePerGas: 1n });
+  const [transactionHash, revoked, standing] = [keccak256(raw), toHex(1, { size: 32 }), toHex(2, { size: 32 })];
+  const script = {
+    [SEND]: [tooLow],
+    eth_getTransactionCount: [result("0x8")],
+    eth_getHeaderByNumber: [result({ hash: standing })],
+    eth_getTransactionReceipt: [result({ transactionHash, status: "0x1", blockNumber: "0x2", blockHash: revoked })],
+    eth_getBlockReceipts: [result([{ transactionHash: hash, status: "0x1" }, { transactionHash, status: "0x0", blockHash: standing }])],
+  };
+  for (const [status, name] of [[{ state: "dropped", revisions: 1 }, "DroppedError"], [{ state: "unknown", revisions: 0 }, "DroppedError"], [{ state: "final", slot: 3, revisions: 1 }, "RevertedError"]]) {
+    await assert.rejects(resend(gateway({ ...script, flotilla_getTransactionStatus: [result(status)] }).client, { raw }), { name });
+  }
+  // A node that lacks the block cannot say that the receipt is revoked.
+  const behind = gateway({ ...script, eth_getHeaderByNumber: [result(null), result({ hash: revoked })] });
+  assert.equal((await resend(behind.client, { raw })).status, "success");
+});
+
+test("a misspelt field of a leg or a withdrawal is named", () => {
+  const [chainId, { to }] = [502, payment];
+  assert.throws(() => run({ chainId, to, amount: 5n }), { name: "TypeError", message: /^amount/ });
+  assert.throws(() => run({ chainId: "", to, value: 5n }), { name: "TypeError", message: /^chainId/ });
+  assert.throws(() => leg({ chainId, address: to, abi: bridgeAbi, functionName: "retry", args: [1n], amount: 5n }), { name: "TypeError", message: /^amount/ });
+  assert.throws(() => withdrawal({ chainId, to, amount: 5n, asset: to }), { name: "TypeError", message: /^asset/ });
+});
+
+test("a run gets no default expiry if only the gas of that makes it revert", async () => {
+  const [passes, reverts] = [result("0x"), error(3, "execution reverted")];
+  for (const [expiring, plain, gas] of [[passes, passes, 25_300n], [reverts, passes, 21_000n], [reverts, reverts, 25_300n], [error(-32603, ""), passes, 25_300n]]) {
+    const { client, asked } = gateway({ [SEND]: [executed], eth_call: [([call]) => (Number(call.gas) === 21_000 ? plain : expiring)()] });
+    await send(client, { ...run({ chainId: chain.id, to: payment.to, value: 1n }), gas: 21_000n, chainIds: [], maxFeePerGas: 2n ** 20n });
+    assert.equal(parseTransaction(asked(SEND)[0][0]).gas, gas);
+  }
 });
 
 test("the time that a call waits counts towards its expiry, whichever clock is ahead", async (t) => {
