@@ -2,7 +2,11 @@
 
 use crate::{
     bodies::{Builder, SMALL, quiet},
-    cut, for_seeds, seeds,
+    dice::Dice,
+    for_seeds,
+    network::Weather,
+    rejoin::connect_only,
+    seeds,
 };
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -48,11 +52,13 @@ fn with_bodies_on_their_way_to_its_disk_and_the_stream_still_open() {
         let [leader, rebooted, dead] = &logs[..] else { unreachable!() };
         under_load(&mut builder, sleep(Duration::from_secs(1))).await;
         world.disks[rebooted].lock().bodies_lag_ms = 100;
-        cut(&world, |name| name == dead, |_| true);
-        // So the leader does not hear that it leaves, and no entry waits for the last bodies.
-        world.net.weather.lock().muted = Some((leader.clone(), "stream.member"));
-        world.net.weather.lock().slow =
-            [((leader.clone(), rebooted.clone()), Duration::from_millis(60))].into();
+        // The leader keeps the farewell and does not hear that it leaves. No entry waits for the last bodies.
+        *world.net.weather.lock() = Weather {
+            undialled: [(rebooted.clone(), dead.clone())].into(),
+            muted: Some((leader.clone(), "stream.member")),
+            slow: [(("builder-0".into(), leader.clone()), Duration::from_millis(250))].into(),
+            ..Weather::default()
+        };
         under_load(&mut builder, world.stop(rebooted)).await;
         world.cut_power(dead);
         world.calm();
@@ -71,4 +77,44 @@ fn a_silent_voter_does_not_keep_one_that_leaves_in_the_stream() {
         let stop = timeout(Duration::from_millis(350), world.ready[&logs[2]].stop());
         under_load(&mut builder, async { stop.await.expect("it is left out, and stops") }).await;
     });
+}
+
+/// A voter stops, and starts again with no reboot while its keeper is cut off. It commits a frame that the keeper lacks,
+/// and then comes back from a snapshot of the time between. Says whether the two of them serve without that frame.
+async fn loses_a_frame(dice: Dice, do_they_meet: bool) -> bool {
+    let (mut world, mut builder, logs) = quiet(dice, 3, 0).await;
+    let [leader, voter, keeper] = &logs[..] else { unreachable!() };
+    connect_only(&world, &[(voter, keeper), (leader, keeper)]);
+    world.ready[voter].stop().await;
+    world.kill(voter);
+    let snapshot = world.disks[voter].lock().files.clone();
+    connect_only(&world, &[(leader, voter)]);
+    world.start(voter);
+    builder.commit(SMALL).await;
+    if do_they_meet {
+        world.calm();
+        sleep(Duration::from_secs(3)).await;
+        connect_only(&world, &[(leader, voter)]);
+    }
+    builder.commit(SMALL).await;
+    let frame = builder.tip.position().previous;
+    world.cut_power(&"builder-0".into());
+    [leader, voter].into_iter().for_each(|name| world.cut_power(name));
+    world.disks[voter].lock().files = snapshot;
+    world.calm();
+    world.start(voter);
+    sleep(Duration::from_secs(10)).await;
+    world.operator.locate(frame).await == Ok(None)
+}
+
+#[test]
+fn a_keeper_that_missed_a_start_lets_no_later_one_use_the_farewell() {
+    assert!(!for_seeds(seeds(0..6), async |dice| loses_a_frame(dice, true).await).contains(&true));
+}
+
+#[test]
+#[should_panic(expected = "N1670:")]
+fn known_n1670_nor_does_one_that_is_cut_off_for_as_long_as_that_process_runs() {
+    let losses = for_seeds(seeds(0..6), async |dice| loses_a_frame(dice, false).await);
+    assert!(!losses.contains(&true), "N1670: the log serves without a committed frame");
 }

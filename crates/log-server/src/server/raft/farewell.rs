@@ -2,7 +2,8 @@
 //!
 //! It leaves its last vote and entry with just enough peers to make a quorum with it. If it comes back with those, and
 //! every one of the peers still has them, it counts as sure itself. It cannot have run in between: any other start
-//! [warns](super::standing::Warn) a majority that leaves the voter out, and so one of these peers, which then forgets.
+//! [warns](super::standing::Warn) a majority that leaves the voter out, and so one of these peers, which then forgets. The
+//! exception is a start whose disk is proven. Its keepers forget once it reaches them, and until then are wrong (N1670).
 //!
 //! Until it comes back, its farewell also answers for it when another voter starts. That one's own farewell may have
 //! been kept by the voter that has stopped, or be from before a change of voters.
@@ -63,6 +64,14 @@ pub(super) struct Kept {
     claimed_by: Option<Boot>,
 }
 
+impl Kept {
+    fn claim(&mut self, boot: Boot) {
+        if *self.claimed_by.get_or_insert(boot) != boot {
+            self.farewell = None;
+        }
+    }
+}
+
 /// Takes so many of the peers as they answer, each with the time of its sync. The next start needs a write from every
 /// keeper, so those with slow disks come last. Spare keepers would be unsafe: two starts could each use other ones.
 pub(super) async fn choose_keepers<T>(answers: impl Stream<Item = (T, Duration)>, count: usize) -> Vec<T> {
@@ -112,8 +121,15 @@ impl Farewells {
     pub fn note_start(&self, name: &str, boot: Boot) {
         self.with(name, |kept| {
             kept.ticket = rand::random();
-            if *kept.claimed_by.get_or_insert(boot) != boot {
-                kept.farewell = None;
+            kept.claim(boot);
+        });
+    }
+
+    /// A start whose disk is proven needs no keeper, so one that was cut off hears of it only later.
+    pub fn note_running(&self, name: &str, boot: Boot) {
+        self.with(name, |kept| {
+            if kept.farewell.as_ref().is_some_and(|farewell| farewell.boot != boot) {
+                kept.claim(boot);
             }
         });
     }

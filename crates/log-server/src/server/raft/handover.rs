@@ -6,6 +6,7 @@
 use super::{
     LEAD_EXPIRY, Raft,
     progress::{Arrears, Progress, Work},
+    standing::Boot,
 };
 use crate::server::{Voter, reports::Callers};
 use flotilla_commit::Place;
@@ -29,6 +30,9 @@ const TURN: Duration = Duration::from_secs(3);
 #[derive(Serialize, Deserialize)]
 pub(super) struct GetFitness {
     pub leader: String,
+    /// The caller's.
+    #[serde(default)]
+    pub boot: Option<Boot>,
 }
 request!(GetFitness, "raft.fitness", Option<Fitness>);
 
@@ -100,7 +104,9 @@ fn others(voter: &Voter) -> Vec<Other> {
 
 async fn fitness_of(voter: &Voter, (id, address): &Other) -> Option<Fitness> {
     let link = voter.links.link_to(*id, || address.clone());
-    link.call(&GetFitness { leader: voter.name().into() }, RoundTrip::TIMEOUT).await.ok()
+    link.call(&GetFitness { leader: voter.name().into(), boot: Some(voter.rejoin.boot) }, RoundTrip::TIMEOUT)
+        .await
+        .ok()
 }
 
 pub(in crate::server) async fn hand_over_when_beaten(voter: &Voter, raft: &Raft) {

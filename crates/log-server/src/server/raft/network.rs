@@ -77,8 +77,10 @@ pub(in crate::server) fn routes(router: Router, voter: &Arc<Voter>) -> Router {
         let install = raft.install_full_snapshot(vote, Snapshot { meta, snapshot });
         voter.rejoin.admit(vote, install).await.ok()?.ok()
     });
-    let router =
-        route(router, voter, |voter, _, GetFitness { leader }| async move { fitness(&voter, &leader) });
+    let router = route(router, voter, |voter, _, GetFitness { leader, boot }| async move {
+        boot.into_iter().for_each(|boot| voter.rejoin.farewells.note_running(&leader, boot));
+        fitness(&voter, &leader)
+    });
     let router = route(router, voter, |voter, raft, Transfer(request)| async move {
         voter.succession.begin(request.from_leader().leader_id.term);
         voter.rejoin.admit(*request.from_leader(), raft.handle_transfer_leader(request)).await.ok()?.ok()

@@ -80,7 +80,7 @@ pub(in crate::server) struct Rejoin {
     /// False while it waits to be called on.
     takes_part: AtomicBool,
     called: Notify,
-    farewells: Farewells,
+    pub(super) farewells: Farewells,
     pub incarnations: Arc<Incarnations>,
     /// It has passed on its warnings, so it could not pass on a later one.
     has_left: AtomicBool,
