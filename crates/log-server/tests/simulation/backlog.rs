@@ -4,24 +4,27 @@ use crate::{
     bodies::{LARGE, SMALL, quiet},
     cut, for_seeds, seeds,
 };
-use flotilla_log::messages::GetBody;
+use flotilla_log::{client::ATTEMPT_TIMEOUT, messages::GetBody};
 use flotilla_net::Caller;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 const MIB: usize = 1 << 20;
 
+/// A voter may still skip a relay, and the leader then asks for that body.
 #[test]
-fn a_burst_of_large_frames_waits_for_the_voters_and_no_body_is_sent_twice() {
+fn a_burst_of_large_frames_waits_until_most_voters_can_be_sent_each_ones_shares() {
     for_seeds(seeds(0..1), async |dice| {
+        const FRAMES: u64 = 28;
         let (world, mut builder, logs) = quiet(dice, 3, 0).await;
-        let began = Instant::now();
-        for _ in 0..28 {
+        let shares = || logs.iter().map(|name| world.net.calls(name, "log.share")).sum::<u64>();
+        let (began, before) = (Instant::now(), shares());
+        for _ in 0..FRAMES {
             builder.append(4 * MIB).await;
         }
         builder.appender.flush().await.unwrap();
-        assert!(began.elapsed() < Duration::from_millis(500), "{:?}", began.elapsed());
-        assert_eq!(world.net.calls(&logs[0], "log.put"), 0);
+        assert!(shares() - before >= 2 * FRAMES, "{} shares", shares() - before);
+        assert!(began.elapsed() < ATTEMPT_TIMEOUT, "{:?}", began.elapsed());
     });
 }
 
@@ -50,8 +53,9 @@ fn an_outage_does_not_use_up_the_time_that_a_builder_has_to_send_a_body() {
     for_seeds(seeds(0..8), async |dice| {
         let (mut world, mut builder, logs) = quiet(dice, 3, 0).await;
         world.net.weather.lock().muted = Some(("builder-0".into(), "log.share"));
+        let before = world.net.calls(&logs[0], "log.put");
         builder.append(LARGE).await;
-        while world.net.calls(&logs[0], "log.put") == 0 {
+        while world.net.calls(&logs[0], "log.put") == before {
             sleep(Duration::from_micros(100)).await;
         }
         logs.iter().for_each(|name| world.kill(name));
