@@ -78,6 +78,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [A surge that swamps the builder](swamped-builder.md)
 - [One clock for a send](one-clock.md). Its calls have given way to [one stream from a gateway to the builder](builder-stream.md).
 - [A stall of verification is not overload](stalls-of-verification.md)
+- [Cheaper refusals](cheaper-refusals.md)
 
 ## Takeovers and reorgs
 
@@ -96,6 +97,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [A transaction that is cheap at first and costly in a redo](costly-redos.md). Superseded by [the ordered redo](ordered-redo.md).
 - [Getting new receipts after a reorg](receipts-after-a-reorg.md)
 - [Long backlogs: a big reorg, and a takeover on top of it](long-backlogs.md). Partly superseded: its unbounded waits now have [a last deadline](receipts-and-refusals.md#after-a-takeover).
+- [Judging a node by its work and its cores](work-done.md)
 
 ## The log
 
@@ -118,6 +120,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Archived records are tied to the log by hashes](archive-ancestry.md)
 - [A hung S3, and S3's conflicts](s3-faults.md)
 - [A handover ends the lease, and libraries' formats are pinned](lease-and-pins.md)
+- [One rule for whether the log may serve](one-rule-for-recovery.md)
 
 ## State and verification
 
@@ -155,6 +158,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [A bridge to Ethereum](bridge.md)
 - [The bridge's keys and freezes](bridge-keys-and-freezes.md)
 - [How the bridge reads and sends on Ethereum](bridge-reads-and-sends.md)
+- [Which copy of a send succeeds](which-copy-succeeds.md)
 
 ## Operating
 
@@ -167,6 +171,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Stopping a node](stopping.md)
 - [Upgrading with no stop](rolling-upgrades.md)
 - [Losing a zone](losing-a-zone.md)
+- [Deleting nothing on a guess](deleting.md)
 
 ## Testing and measuring
 
@@ -203,9 +208,10 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [One simulation of the whole cluster](simulation.md)
 - [Making the simulation vouch for a commit protocol](simulation-oracles.md)
 - [Testing power cuts without a second machine](power-cuts.md)
-- [Auditing the promises on separate machines](audit.md). Each audit supersedes the findings of the one before. [The known issues](../docs/known-issues.md) list what is still open.
+- [Auditing the promises on separate machines](audit.md). Each audit supersedes the findings of the one before. [The known issues](../README.md#known-issues) list what is still open.
 - [Review](review.md)
 - [What independent checks left open](checks-of-right-answers.md)
 - [What the ordered redo and the other fixes cost together](cost-of-right-answers.md)
 - [Shortening CI](ci.md)
 - [Checks that were put back](restored-checks.md)
+- [Restoring the checks that 0.6.0 loosened](restoring-checks.md)

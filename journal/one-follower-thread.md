@@ -62,7 +62,7 @@ The old and new code took turns on 32 quiet EPYC cores, in `quick` builds with U
 | First receipt after the reorg, ms | 416, 402, 375 | 320, 330, 316 |
 | Recovered, s | 4.4, 4.2, 4.0 | 3.7, 3.8, 4.1 |
 
-The waits are within the noise. When the 432 were refused was not recorded; a cold start [can refuse as many](../docs/known-issues.md#capacity). Two pairs of runs on a machine with ten times too much work showed no gain in CPU.
+The waits are within the noise. When the 432 were refused was not recorded; a cold start [can refuse as many](../README.md#known-issues). Two pairs of runs on a machine with ten times too much work showed no gain in CPU.
 
 **Recovery threads alone took 26 to 31 µs there,** where the profile had 16 for all recovery. That machine may lack IFMA, which was not recorded. If so, half of the gap to 70 is the processor's.
 

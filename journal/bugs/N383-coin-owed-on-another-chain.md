@@ -25,7 +25,7 @@ Each waits only for an earlier place, so there is no cycle.
 
 **Cost.** Anyone's waiting call to a delegated account holds up that account's later revoked sends, and the revoked payments to it, at worst until the redo is overdue.
 
-**What is left.** A sweep through another contract or through `run` is not addressed to the account, and can still be passed: `known_n385_…`. It is a case of [K6](../../docs/known-issues.md).
+**What is left.** A sweep through another contract or through `run` is not addressed to the account, and can still be passed: `known_n385_…`. It is a case of [K6](../../README.md#known-issues).
 
 | Other ways | Result |
 |---|---|

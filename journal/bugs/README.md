@@ -1,7 +1,7 @@
 # Bugs
 
 A file for each: who found it, how it showed, its cause, the fix with the attempts that failed, its test and its cost. The list is in order of id.
-[The known issues](../../docs/known-issues.md) list what is still open.
+[The known issues](../../README.md#known-issues) list what is still open.
 
 - [H1: a builder whose every link was narrow kept its job](H1-narrow-builder.md)
 - [K1: voters from backups served without the open slot's receipts (fixed in part)](K1-backups-lack-the-open-slot.md)
@@ -597,3 +597,77 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1131: a surge's first refusals waited until the whole transaction index had been read](N1131-a-surge-read-the-whole-index.md)
 - [N1150: an attester's copy of the archive was not enough to escape from an imported chain](N1150-a-copy-of-the-archive-lacked-the-imports.md)
 - [N1151: a restore could not have listed a bucket that was a few years old](N1151-an-old-bucket-could-not-be-listed.md)
+- [N702: two equal commands on a stale node shared a receipt, once in a million](N702-a-salt-of-20-bits.md)
+- [N880: by default, attesters relied on an archive that the operator could delete (fixed in part)](N880-attesters-relied-on-the-operators-archive.md)
+- [N921: attesters with a follower signed slots that were not archived](N921-followers-signed-unarchived-slots.md)
+- [N1176: gateways gave cross-chain sends and priority calls a storm's weight (in part)](N1176-windows-ignored-shares.md)
+- [N1240: a builder that lacked cores kept its job](N1240-starved-builder.md)
+- [N1242: in a surge, a one-core gateway serves under half of its capacity, or refuses slowly](N1242-refusals-take-half-a-core.md)
+- [N1300: viem gave a waiting keyed send another key's receipt](N1300-viem-gives-another-keys-receipt.md)
+- [N1307, N1625: validated simulations passed transactions that a send refuses](N1307-simulations-pass-refused-sends.md)
+- [N1310: a backup of `/dev/shm` proved a backup of the disk](N1310-kept-shm-proves-a-backup.md)
+- [N1311: `chown -R` made running voters suspect](N1311-chown-makes-voters-suspect.md)
+- [N1312, N1462: a publisher deleted whole exports that it could not read](N1312-publisher-deletes-whole-exports.md)
+- [N1304, N1314: folder markers stopped `archive prune`](N1314-folder-markers-stop-prune.md)
+- [N1316 and N1318: a syncing Ethereum node paused all payments, and builders used up a provider's quota](N1316-a-syncing-node-paused-payments.md)
+- [N1339, N1525: a sender's call did not keep its expiry](N1339-call-outlives-its-expiry.md)
+- [N1350: one account's early nonces made a gateway refuse everyone](N1350-early-nonces-refuse-strangers.md)
+- [N1351: a redo of large frames stopped all receipts](N1351-large-frames-stall-the-log.md)
+- [N1354: a proposal passed 1 MiB, and cost the builder its epoch](N1354-proposal-too-large.md)
+- [N1355: a voter whose disk hung kept every frame in memory](N1355-hung-disk-fills-memory.md)
+- [N1400: an orderly stop tore the stream's tail](N1400-stop-tore-the-tail.md)
+- [N1401: a witness's word was overwritten](N1401-witness-overwritten.md)
+- [N1402: with no leader, a full disk was never measured again](N1402-room-never-measured.md)
+- [N1403: one full leader stopped seals and takeovers](N1403-full-leader.md)
+- [N1404: a farewell was left with a voter whose disk hung](N1404-farewell-with-a-hung-voter.md)
+- [N1405: a leader that could not fetch a body kept the lead](N1405-leader-that-cannot-fetch.md)
+- [N1420, N1530: the only copy that ran was told `already known`](N1420-only-copy-called-already-known.md)
+- [N1421, N1531: a copy of a pending send did not get its outcome](N1421-joined-copy-gets-no-outcome.md)
+- [N1422, N1529: viem counted 37 payments for one](N1422-many-equal-payments-look-paid.md)
+- [N1424, N1528: a sending gateway held a copy for 8 s, and then viem counted it](N1424-sending-gateway-holds-a-copy.md)
+- [N1425: a dropped payment's nonce came free, and its bytes succeeded twice (narrowed)](N1425-dropped-payment-succeeds-twice.md)
+- [N1440 and N1441: `archive prune` deleted the snapshots that an escape needs](N1440-prune-believed-a-stale-node.md)
+- [N1442: `prune` made a gap in the exports permanent](N1442-prune-makes-a-gap-lasting.md)
+- [N1445: deleting records by the manual's rule stranded a withdrawal](N1445-deleted-records-stranded-a-withdrawal.md)
+- [N1460, N1468, N1336: what counts as a payment was decided in four places](N1460-watchers-credit-burnt-coin.md)
+- [N1463: exports that a restore gave up could stay for good](N1463-given-up-exports-stay.md)
+- [N1480: with a replica of the archive that lagged, one exit stopped all checkpoints](N1480-a-lagging-replica-stopped-checkpoints.md)
+- [N1481 and N1484: `withdraw --force` succeeded for an exit that reverted, and waited for one that a reorg had dropped](N1481-forced-withdrawals-verdict.md)
+- [N1482: after a restore, a running relayer skipped credits that it had paid in the lost slots](N1482-credits-after-a-restore.md)
+- [N1483: with `--first-block`, the genesis coin could stay in the portal](N1483-a-checkpoint-of-genesis.md)
+- [N1485: two attesters that were a slot behind voided a dead network's last payments](N1485-two-attesters-a-slot-behind.md)
+- [N1486: any user could freeze the portal, by keeping an exit owed](N1486-an-exit-kept-owed.md)
+- [N1488 and N1487: the bridge's commands paid twice](N1488-commands-spoke-too-soon.md)
+- [N1500: the builder learned that a new contract has no code](N1500-redo-learns-a-contract-as-empty.md)
+- [N1504: a takeover in a redo with failed entries did six transactions a second](N1504-takeover-with-failed-entries.md)
+- [N1522: ethers called a paid keyed send cancelled](N1522-ethers-calls-a-keyed-send-replaced.md)
+- [N1523, N1330: the package said "not paid" of bytes that were stored](N1523-error-after-storing.md)
+- [N1526, N1333: a payment with no payee or no amount succeeded](N1526-missing-payee-or-amount.md)
+- [N1540: disks that were put back were ignored](N1540-put-back-disks-ignored.md)
+- [N1541: every node was ready while a receipt had one copy](N1541-ready-without-the-tail.md)
+- [N1542: `restore` called a voter without the tail "not behind"](N1542-restore-ignores-tails.md)
+- [N1543: a replaced voter never stopped](N1543-replaced-voter-never-stops.md)
+- [N1544, U7: a vouch excused everyone, showed nothing and stayed armed](N1544-vouch-excuses-everyone.md)
+- [N1545: voters waited twice for a dead one](N1545-each-voter-waits-twice.md)
+- [N1600: a second reorg stopped a redo of long calls for good](N1600-second-reorg-deadlocks-a-redo.md)
+- [N1601: after a pause, long calls were refused for twice as long](N1601-pause-bans-long-calls.md)
+- [N1602: a builder that was stopped refused one contract's calls afterwards](N1602-stopped-builder-bans-a-contract.md)
+- [N1622: a leg with a misspelt amount paid 0, with success](N1622-misspelt-field-of-a-leg.md)
+- [N1623: a filter from `finalized` skipped logs after `eth_getFilterLogs`](N1623-filter-from-finalized-skips-logs.md)
+- [N1624: the default expiry made a `run` revert that the balance covered](N1624-default-expiry-reverts-a-run.md)
+- [N1640: a restore that failed and was run again listed no void transaction](N1640-failed-restore-forgets-the-void.md)
+- [N1641: a second restore lacked what the first had set aside](N1641-second-restore-forgets-what-was-set-aside.md)
+- [N1642 and N1643: a restore took the wrong settings and priority calls](N1642-old-disk-undoes-newer-settings.md)
+- [N1644: two `remove`s at once revoked both builders](N1644-two-removes-take-both-builders.md)
+- [N1645: a restore drill's publisher replaced the real network's exports](N1645-drill-replaces-exports.md)
+- [N1646: with one of two archives down, a shard with no snapshot was never rebuilt](N1646-dead-archive-blocks-a-rebuild.md)
+- [N1648: `params set` skipped the bridge's cap on the base fee](N1648-base-fee-cap-needs-files.md)
+- [N1650: attesters signed a history that lacked the portal's last checkpoint](N1650-attesters-sign-another-history.md)
+- [N1680: `up --bridge` could not resume after ten minutes](N1680-up-refused-its-own-anvil.md)
+- [N1691: a search or a timeout could deny the copy that ran](N1691-search-denies-the-copy-that-ran.md)
+- [N1720: moving the archive locked publishers out of their bucket](N1720-moved-archive-locks-publishers-out.md)
+- [N1721: a drill's publisher could claim a bucket that 0.6.0 wrote](N1721-drill-claims-an-old-bucket.md)
+- [N1730: `resend` gave a cached, revoked receipt as a success](N1730-resend-takes-a-cached-receipt.md)
+- [U4: payments went on for hours after the portal was paused (fixed in part)](U4-payments-went-on-in-a-pause.md)
+- [V3: viem called a repeated payment's nonce too low](V3-repeat-called-a-low-nonce.md)
+- [N1670: a farewell can outlive a start, and then vouches for a snapshot](N1670-farewell-outlives-a-start.md)
