@@ -1,0 +1,145 @@
+// Expected failures of Foundry, web3.py, the package, feeds and the status page. Slots last a minute, so blocks stay open.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { promisify } from "node:util";
+import { createWalletClient, fallback, http, pad, toHex } from "viem";
+import { known } from "./known.mjs";
+import { useOwnCluster } from "./tools/cluster.mjs";
+
+await useOwnCluster("--chains", "3", "--slot-ms", "60000");
+const { createSender } = await import(join(import.meta.dirname, "../../sdk/src/index.mjs"));
+const { call, declaring, leg, system } = await import("./contracts.mjs");
+const { binary } = await import("./foundry.mjs");
+const { FAUCET, GATEWAY, SYSTEM, connect, eventually, httpUrl, newUser, rpc, socketUrl } = await import("./support.mjs");
+const { openSocket } = await import("./socket.mjs");
+const { paused, skip, urlAt } = await import("./tools/operator.mjs");
+const { open, skip: noBrowser } = await import("./tools/status-page.mjs");
+
+/** @import { Hex } from "viem" */
+
+const run = promisify(execFile);
+const PAYEE = pad("0xbee", { size: 20 });
+/** A seal may fall between two steps, and hide the bug once. */
+const TRIES = [1, 2, 3];
+const SENDER = { chainIds: [], gas: 21_000n, expiresInMs: 300_000 };
+
+/** A contract with this code, of up to 32 bytes. @param {number} chain @param {string} code */
+async function deployed(chain, code) {
+  const data = /** @type {Hex} */ (`0x7f${code.padEnd(64, "0")}5f5260205ff3`);
+  return (await connect(chain, FAUCET).sendTransactionSync({ data })).contractAddress ?? assert.fail("it was not deployed");
+}
+
+/** A transport that tells of each send. @param {string} url @param {() => void} onSend */
+const watched = (url, onSend, options = {}) =>
+  http(url, { ...options, onFetchRequest: (_, { body }) => void (`${body}`.includes("eth_sendRawTransaction") && onSend()) });
+
+if (!skip) {
+  const faucetKey = toHex(FAUCET.getHdKey().privateKey ?? assert.fail("the faucet has no key"));
+  const foundryFlags = ["--rpc-url", httpUrl(1), "--private-key", faucetKey];
+
+  known("N1628", "cast send waits for its confirmations", async () => {
+    const { stdout } = await run(binary("cast"), ["send", PAYEE, "--value", "1", "--confirmations", "4", "--json", ...foundryFlags]);
+    const { status, blockNumber } = JSON.parse(stdout);
+    assert.equal(status, "0x1");
+    const confirmations = (await rpc(1, "eth_blockNumber")) - blockNumber + 1;
+    assert.ok(confirmations >= 4, `N1628: it ended with ${confirmations} of 4`);
+  });
+
+  known("N1620", "forge script sees a payment that has a receipt", async (t) => {
+    const cwd = mkdtempSync(join(tmpdir(), "flotilla-forge-"));
+    t.after(() => rmSync(cwd, { recursive: true }));
+    writeFileSync(join(cwd, "foundry.toml"), `[profile.default]\nsolc = ${JSON.stringify(join(import.meta.dirname, "solc.mjs"))}\noffline = true\n`);
+    writeFileSync(join(cwd, "Look.s.sol"), "pragma solidity ^0.8.20; contract Look { function run(address at) external view returns (uint256 held) { return at.balance; } }");
+    for (const nth of TRIES) {
+      const to = toHex(0xb0b000 + nth, { size: 20 });
+      await connect(1, FAUCET).sendTransactionSync({ to, value: 7n });
+      const { stdout } = await run(binary("forge"), ["script", "Look.s.sol", "--sig", "run(address)", to, ...foundryFlags], { cwd });
+      const held = /held: uint256 (\d+)/.exec(stdout)?.[1] ?? assert.fail(stdout);
+      assert.equal(held, "7", `N1620: it sees ${held} of 7 wei`);
+    }
+  });
+
+  known("N1627", "web3.py reads the feed of executed receipts", async () => {
+    const script = `
+import asyncio, sys, web3
+async def first_event():
+    async with web3.AsyncWeb3(web3.WebSocketProvider(sys.argv[1])) as client:
+        await client.eth.subscribe("flotilla_executedReceipts", {})
+        await client.provider.make_request("eth_sendRawTransactionSync", [sys.argv[2]])
+        await anext(aiter(client.socket.process_subscriptions()))
+asyncio.run(first_event())`;
+    const args = ["-c", script, socketUrl(1), await (await newUser(1)).sign(0)];
+    await run(join(import.meta.dirname, ".venv/bin/python"), args, { timeout: 120_000 }).catch((error) => {
+      assert.doesNotMatch(error.stderr, /Could not format .* as field 'status'/, "N1627: it takes a receipt for a syncing event");
+      throw error;
+    });
+  });
+
+  known("N1313", "a feed of receipts takes its filter as Go's client spells it", async (t) => {
+    const socket = await openSocket(socketUrl(1));
+    t.after(socket.close);
+    const refusalOf = async (/** @type {string} */ field) => (await socket.ask("eth_subscribe", "transactionReceipts", { [field]: [pad("0x1")] })).error;
+    assert.equal(await refusalOf("transactionHashes"), undefined);
+    const refusal = await refusalOf("TransactionHashes");
+    assert.equal(refusal, undefined, `N1313: ${refusal?.message}`);
+  });
+
+  known("N1423", "a feed from a block that the node has not reached gives no earlier receipt", async (t) => {
+    const [{ address: from, sign }, socket] = [await newUser(1), await openSocket(socketUrl(1))];
+    t.after(socket.close);
+    const early = await socket.subscribe("flotilla_executedReceipts", { from, fromBlock: toHex(500) });
+    const all = await socket.subscribe("flotilla_executedReceipts", { from });
+    // The two feeds keep no order between them, so the second is given a long lead.
+    for (let nonce = 0; nonce < 200 && !early.length; nonce++) {
+      await rpc(1, "eth_sendRawTransactionSync", await sign(nonce));
+      await eventually(() => all.length > nonce);
+    }
+    assert.equal(early.length, 0, `N1423: it gave a receipt of block ${Number(early[0]?.blockNumber)}`);
+  });
+
+  known("N1337", "a sender's call has the same gas with a new key and with a used one", async () => {
+    // It logs, which 21,000 gas does not cover.
+    const [to, { client }] = [await deployed(1, "5f5fa0"), await newUser(1)];
+    const sender = createSender(client, { ...SENDER, throwOnRevert: false });
+    const [first, second] = [await sender.send({ to, value: 1n }), await sender.send({ to, value: 1n })];
+    assert.equal(first.status, second.status, `N1337: first ${first.status}, and then ${second.status}`);
+  });
+
+  known("N1521", "a sender's next call does not begin at the gateway that has just hung", async () => {
+    const { account, client } = await newUser(1);
+    /** @type {string[]} */
+    const tried = [];
+    const members = [watched(urlAt(1, 1), () => tried.push("hung"), { timeout: 200 }), watched(urlAt(0, 1), () => tried.push("well"), { timeout: 60_000 })];
+    const sender = createSender(createWalletClient({ account, chain: client.chain, transport: fallback(members) }), SENDER);
+    await paused("gateway-1", async () => {
+      await sender.send({ to: PAYEE, value: 1n });
+      tried.length = 0;
+      await sender.send({ to: PAYEE, value: 1n });
+    });
+    assert.ok(tried.includes("well"));
+    assert.equal(tried[0], "well", "N1521: it began at the hung one again");
+  });
+
+  if (!noBrowser) {
+    known("N1580", "the status page names an invalid opcode that is two crossings deep", async (t) => {
+      const invalid = await deployed(3, "fe");
+      // It passes its input on to the system contract, and reverts.
+      const relay = await deployed(2, `365f5f375f5f365f5f61${SYSTEM.slice(-4)}5af15f5ffd`);
+      const far = leg(3, { to: invalid, data: "0x01" });
+      const legs = [leg(2, { to: relay, data: call(system, "callOn", far.chainId, far.to, far.data).data })];
+      const raw = await (await newUser(1)).sign(0, { ...call(system, "run", legs), accessList: declaring(2, 3) });
+      const { transactionHash } = await rpc(1, "eth_sendRawTransactionSync", raw);
+      assert.match(JSON.stringify(await rpc(1, "debug_traceTransaction", transactionHash, { tracer: "callTracer" })), /invalid opcode/);
+      const { page, follow } = await open(t, GATEWAY);
+      await follow(transactionHash);
+      const result = `${await page.getByRole("row", { name: /^chain 2 → 3/ }).getByRole("cell").last().textContent()}`;
+      assert.match(result, /^failed/);
+      assert.match(result, /invalid opcode/, `N1580: ${result}`);
+    });
+  }
+}
