@@ -57,16 +57,8 @@ pub fn newest_final(ledger: &Ledger) -> Option<Point> {
 
 impl<'a> Disk<'a> {
     /// Reads past damage. Any other failure, such as a running node's lock, says nothing of what the disk holds.
-    /// `machine` tells this path from the same one elsewhere.
-    pub async fn read(
-        cluster: &Cluster,
-        node: &'a NodeSpec,
-        machine: u64,
-        data_dir: PathBuf,
-    ) -> Result<Self> {
-        let place = codec::digest("place", &(machine, data_dir.to_string_lossy()));
-        let name = format!("{}@{}", node.name, hex::encode(&place[..4]));
-        let (holdings, contents) = (Holdings::default(), Contents::Nothing);
+    pub async fn read(cluster: &Cluster, node: &'a NodeSpec, data_dir: PathBuf) -> Result<Self> {
+        let (name, holdings, contents) = (node.name.clone(), Holdings::default(), Contents::Nothing);
         let mut disk = Self { node, name, data_dir, holdings, contents, damage: None };
         let read = match folder(node, &disk.data_dir).try_exists() {
             Ok(true) if node.role == Role::Log => disk.read_log(cluster).await,
@@ -81,6 +73,16 @@ impl<'a> Disk<'a> {
         disk.holdings.hides_finals = disk.damage.is_some();
         disk.holdings.is_damaged |= disk.damage.is_some();
         Ok(disk)
+    }
+
+    /// `machine` gives, for a node, what tells this path from the same one elsewhere.
+    pub fn locate<E>(
+        &mut self,
+        machine: impl FnOnce(&str) -> std::result::Result<u64, E>,
+    ) -> std::result::Result<(), E> {
+        let place = codec::digest("place", &(machine(&self.node.name)?, self.data_dir.to_string_lossy()));
+        self.name = format!("{}@{}", self.node.name, hex::encode(&place[..4]));
+        Ok(())
     }
 
     async fn read_log(&mut self, cluster: &Cluster) -> std::result::Result<(), Cause> {

@@ -47,6 +47,11 @@ pub fn storing_nodes(cluster: &Cluster) -> impl Iterator<Item = &NodeSpec> {
     cluster.nodes.iter().filter(|node| stores_history(node))
 }
 
+/// The name of the round that disks are gathered in. A new plan or record ends it.
+pub async fn round_name(archive: &Archive) -> Result<String> {
+    Ok(Round::open(archive).await?.folder())
+}
+
 /// The first step alone.
 pub async fn gather(archive: &Archive, disks: &[Disk<'_>], remembered: &Remembered<'_>) -> Result<()> {
     let mut round = Round::open(archive).await?;

@@ -138,7 +138,7 @@ impl<'a> Round<'a> {
         inventories.insert(inventory.disk.clone(), inventory);
     }
 
-    fn folder(&self) -> String {
+    pub fn folder(&self) -> String {
         disks_folder(self.plans, self.began_at)
     }
 

@@ -80,11 +80,9 @@ pub async fn run(
     let _locks =
         nodes.iter().map(|node| node_lock::acquire(&dir.lock(&node.name))).collect::<Result<Vec<_>>>()?;
     let has_every_disk = nodes.len() == storing_nodes(&cluster).count();
-    let (machine, mut disks) = (machine_of(&dir)?, Vec::new());
+    let mut disks = Vec::new();
     for node in nodes {
-        let disk = Disk::read(&cluster, node, machine, data_of(node)).await.map_err(explain)?;
-        println!("{disk}");
-        disks.push(disk);
+        disks.push(Disk::read(&cluster, node, data_of(node)).await.map_err(explain)?);
     }
     let network = RecordHeader::genesis(&cluster.params).hash();
     let mut remembered = vec![(None, read_revocations(&dir.revocations_file())?)];
@@ -95,6 +93,11 @@ pub async fn run(
     let cluster = archives::upgraded_config(&dir).await?;
     let archiving = with_an_archive(&dir, &cluster, has_every_disk)?;
     let archive = Archive::of(&archiving)?.expect("it has one");
+    let round = flotilla_restore::round_name(&archive).await.map_err(explain)?;
+    for disk in &mut disks {
+        disk.locate(|node| machine_of(&dir, node, &round))?;
+        println!("{disk}");
+    }
     if let Some(Step::Gather) = step {
         flotilla_restore::gather(&archive, &disks, &remembered).await.map_err(explain)?;
         println!("gathered; once every machine is, run `flotilla restore` on each in turn");
@@ -180,10 +183,15 @@ fn keyed<'a>(dir: &ClusterDir, cluster: &'a Cluster) -> Vec<&'a NodeSpec> {
     cluster.nodes.iter().filter(|node| !has_keys || dir.holds_key_of(&node.name)).collect()
 }
 
-/// Differs between copies of the directory, and outlasts a change of host name or container.
-fn machine_of(dir: &ClusterDir) -> Result<u64> {
-    let metadata = dir.path().metadata()?;
-    let digest = codec::digest("machine", &(metadata.ino(), metadata.created().ok()));
+/// Differs between copies of the directory, and outlasts a change of host name or container. A clone of a whole disk
+/// keeps inodes and times, so a number is also drawn for each round. The caller holds the node's lock.
+fn machine_of(dir: &ClusterDir, node: &str, round: &str) -> Result<u64> {
+    let (metadata, file) = (dir.path().metadata()?, dir.lock(node).with_extension(round));
+    if !file.try_exists()? {
+        files::write_json(&file, &rand::random::<u64>())?;
+    }
+    let drawn: u64 = files::read_json(&file)?;
+    let digest = codec::digest("machine", &(metadata.ino(), metadata.created().ok(), drawn));
     Ok(u64::from_le_bytes(*digest.first_chunk().expect("32 bytes")))
 }
 

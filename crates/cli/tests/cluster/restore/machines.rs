@@ -145,3 +145,27 @@ fn what_a_moved_node_left_behind_with_its_key_takes_the_place_of_no_gathering() 
     network.cluster.resume(&[]);
     network.go_on();
 }
+
+#[test]
+fn a_clone_of_a_machine_takes_the_place_of_no_gathering() {
+    let mut network = Network::brisk();
+    network.run_past(2);
+    // The clone is made after an earlier round, and differs from the machine in nothing but what they later write.
+    network.gather(&["chain-0"]);
+    network.save("clone");
+    copy(&network.path("run"), &network.path("clone"));
+    let cloned = (1..).find(|&slot| !network.record(slot).exists()).unwrap();
+    network.cluster.resume(&[]);
+    let last = network.run_past(cloned + 8);
+    network.lose_voters();
+    network.lose(&["chain-1"]);
+    network.unarchive_from(cloned + 2);
+    network.gather(&["chain-0"]);
+    for folder in ["data/chain-0", "run"] {
+        let own = network.path(folder);
+        fs::remove_dir_all(&own).and_then(|()| fs::rename(network.path("clone").join(folder), own)).unwrap();
+    }
+    network.gather(&["chain-0", "chain-1", "log-1", "log-2"]);
+    network.restore_all(&["--name", "log-0"]);
+    assert!(network.record(last - 1).exists(), "only the machine's own disk had it");
+}
