@@ -136,7 +136,7 @@ impl Plan {
                     "it starts with these settings:\n{}\n",
                     cluster.params.settings(ledger.settings())
                 );
-                let calls = &ledger.status(String::new()).priorities.calls;
+                let calls = &ledger.priorities().calls;
                 report.extend(calls.iter().map(|call| format!("priority    {call}\n")));
                 report += &summary(&path, choice.bases.needed_from, &ledger, redone);
                 (ledger.history(), Some(NewLog { ledger: ledger.encode(), pieces }))
@@ -296,7 +296,7 @@ async fn new_log(
     let chosen = Chosen::up_to(survey, choice.tip).await?;
     let newest = if choice.end == choice.tip { &ledgers } else { &chosen.ledgers };
     ledger.keep_time_allowance_of(newest.iter().map(|last| &last.ledger), pauses.into_iter());
-    ledger.keep_priorities_of(chosen.ledgers.iter().map(|last| &last.ledger));
+    ledger.keep_priorities(chosen.priorities);
     ledger.keep_settings(chosen.settings);
     Ok((ledger, pieces, redone))
 }

@@ -2,14 +2,19 @@
 //!
 //! Changes are counted, but a restore or a vouch can set that count back. So only the counts of one history compare.
 
-use crate::{error::Result, owed::LastLedger, sequel::ledgers_of, survey::Survey, tree::Point};
-use flotilla_protocol::{Branch, Settings};
+use crate::{
+    error::Result, holdings::Mark, owed::LastLedger, sequel::ledgers_of, survey::Survey, tree::Point,
+};
+use flotilla_log_server::server::offline::ArchivedPriorities;
+use flotilla_protocol::{Branch, Priorities, Settings};
+use std::sync::Arc;
 
 /// A reorg takes the next branch. A restore or a vouch takes one that is millions on.
 const MOST_REORGS_IN_A_SLOT: Branch = 256;
 
 pub struct Chosen {
     pub settings: Option<Settings>,
+    pub priorities: Arc<Priorities>,
     /// Those of the newest history, or else of any before it.
     pub ledgers: Vec<LastLedger>,
 }
@@ -38,7 +43,20 @@ impl Chosen {
             parents = sealed.iter().map(|info| info.header.hash()).collect();
         }
         let newest = known.into_iter().map(|(branch, settings)| (branch >= start, settings)).max();
-        Ok(Self { settings: newest.and_then(|(_, settings)| settings), ledgers })
+
+        let mut lists =
+            Vec::from_iter(ledgers.iter().map(|last| (last.branch(), last.ledger.priorities().clone())));
+        for (_, name) in survey.round.archive.left(ArchivedPriorities::FOLDER).await? {
+            let ArchivedPriorities { history, priorities } =
+                match survey.round.archive.take(ArchivedPriorities::FOLDER, &name).await {
+                    Err(error) if error.is_loss() => continue,
+                    list => list?,
+                };
+            lists.extend(Mark::of(history, None).fits(&path).then_some((history.branch, priorities)));
+        }
+        let list = lists.into_iter().max_by_key(|(branch, list)| (start.min(*branch), list.version));
+        let priorities = list.map(|(_, list)| list).unwrap_or_default();
+        Ok(Self { settings: newest.and_then(|(_, settings)| settings), priorities, ledgers })
     }
 }
 

@@ -155,6 +155,7 @@ fn settings_survive_a_restore_from_a_voters_disk_and_from_the_archive_alone() {
     assert_eq!(cluster.status()["priority_calls"], json!([call]));
     await_archive(&cluster);
     restore_without(&mut cluster, &["data"]);
+    assert_eq!(cluster.status()["priority_calls"], json!([call]));
     run(&cluster, 0, "resume");
     assert_eq!(cluster.gateway(0).send(&payment(0))["effectiveGasPrice"], hex(1500));
 }

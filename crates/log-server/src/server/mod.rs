@@ -17,6 +17,7 @@ mod mend;
 mod ownership;
 mod pacer;
 mod presence;
+mod priorities;
 mod proposer;
 pub(crate) mod raft;
 mod reach;

@@ -1,6 +1,6 @@
 //! What `flotilla restore` reads from a stopped log node's data directory, and writes to it.
 
-pub use super::{revocations::ARCHIVED_REVOCATIONS, trust::unused_branch};
+pub use super::{priorities::ArchivedPriorities, revocations::ARCHIVED_REVOCATIONS, trust::unused_branch};
 
 use super::{
     Error, Halt, Tuning,

@@ -187,6 +187,7 @@ impl Voter {
             ended = try_join5(catch_up, share, guard, hand_over, self.watch_raft(raft)) => ended.map(drop),
             never = self.rejoin.look_for_successor(is_called) => match never {},
             never = super::revocations::keep(&self, &node, host.archive.as_ref()) => match never {},
+            never = super::priorities::keep(&self, host.archive.as_ref()) => match never {},
             never = super::reconfigure::end_abandoned(&self) => match never {},
             never = raft::spread_tallies(&self, raft) => match never {},
             Some(ended) = acceptor.join_next() => ended?,

@@ -2,6 +2,7 @@
 
 use super::{Applied, Effects, Ledger, Notice, Outcome, Rejection};
 use flotilla_protocol::{Event, Priorities, Rules, Settings};
+use std::sync::Arc;
 
 /// A builder that is further behind than so many changes has its seal refused, and gives its epoch up.
 const KEPT: usize = 32;
@@ -53,10 +54,13 @@ impl Ledger {
         Notice::Other(Event::Prioritised(self.priorities.clone()))
     }
 
+    pub fn priorities(&self) -> &Arc<Priorities> {
+        &self.priorities
+    }
+
     /// For a restored ledger.
-    pub fn keep_priorities_of<'a>(&mut self, earlier: impl Iterator<Item = &'a Self>) {
-        let newest = earlier.map(|ledger| &ledger.priorities).max_by_key(|priorities| priorities.version);
-        self.priorities = newest.cloned().unwrap_or_default();
+    pub fn keep_priorities(&mut self, earlier: Arc<Priorities>) {
+        self.priorities = earlier;
     }
 
     /// So a builder cannot choose a fee or its recipient.

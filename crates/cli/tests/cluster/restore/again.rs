@@ -150,3 +150,30 @@ fn a_disk_that_missed_a_restore_undoes_no_later_setting() {
     let printed = network.restore_all(&["--replace-log"]);
     assert!(printed.contains(" 77 wei") && printed.contains(&call(7)), "{printed}");
 }
+
+#[test]
+fn the_archive_alone_has_the_priority_calls_of_the_newest_history() {
+    let mut network = Network::brisk();
+    let await_copies = |network: &Network, count| {
+        let folder = || fs::read_dir(network.folder().join("salvage/priorities")).ok();
+        let is_whole = |file: &fs::DirEntry| !file.file_name().to_string_lossy().contains('#');
+        until("it is archived", || (folder()?.flatten().filter(is_whole).count() >= count).then_some(()));
+    };
+    network.await_final(2);
+    for (count, list) in [(1, call(1)), (2, call(2))] {
+        network.run(&format!("params set priority_calls={list}"));
+        await_copies(&network, count);
+    }
+    network.run_past(2);
+    network.lose_all_but(&[]);
+    assert!(network.restore_all(&[]).contains(&call(2)));
+
+    network.cluster.resume(&[]);
+    await_copies(&network, 3);
+    network.run("params set priority_calls=none");
+    await_copies(&network, 4);
+    network.run_past(network.cluster.status()["sealed_slot"].as_u64().unwrap());
+    network.lose_all_but(&[]);
+    let printed = network.restore_all(&[]);
+    assert!(!printed.contains("priority"), "{printed}");
+}
