@@ -51,7 +51,8 @@ export async function faultyNode(t, rule, behind = () => config.ethereum) {
       response.writeHead(503).end();
     }
   });
-  t.after(() => server.close());
+  // A program that goes on asking would keep its connection, and so this process, alive.
+  t.after(() => server.close().closeAllConnections());
   await once(server.listen(0, "127.0.0.1"), "listening");
   return `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (server.address()).port}`;
 }

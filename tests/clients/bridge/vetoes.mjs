@@ -121,8 +121,14 @@ test("attesters that have lost their gateway sign and confirm a checkpoint with 
   await eventually(async () => (await checkpoint())[1] === delivered);
   await pass(DELAY - 600);
   await sleep(4000);
-  assert.deepEqual(await ethereum.getContractEvents({ address: portal.address, abi: portal.abi, eventName: "Vetoed", fromBlock }), []);
+  const vetoes = await ethereum.getContractEvents({ address: portal.address, abi: portal.abi, eventName: "Vetoed", fromBlock });
+  const slots = await Promise.all(followers.map(async (url) => BigInt((await ask(url, "flotilla_getSlot", "finalized")).result.slot)));
+  const [posted, standing] = await checkpoint();
   await without(ATTESTERS, async () => {});
+  // A slot may have become final as they lost their gateway, and the relayer posts one that a single attester lacks.
+  const lacking = ATTESTERS.filter((_, number) => slots[number] < posted).map((name) => accountOf(name).address);
+  assert.deepEqual([standing, vetoes.filter((/** @type {any} */ { args }) => !lacking.includes(args.attester))], [delivered, []]);
+  assert.ok(lacking.length <= 1);
 });
 
 test("with two attesters stuck behind, the relayer posts a slot that they have, and after a drop nobody can post a later one", async (t) => {
