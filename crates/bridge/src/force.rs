@@ -22,11 +22,10 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 enum Fate {
     CanRun,
-    HasRun,
-    /// A reorg may still mend that.
-    IsFailing,
-    /// For good.
-    Failed(Error),
+    /// It has a receipt that a reorg may still change.
+    Confirming,
+    /// A final block shows that it has paid, or why it never will.
+    Settled(Result<()>),
 }
 
 fn posted_by(input: &[u8]) -> Option<Signed<TxEip1559>> {
@@ -61,7 +60,7 @@ impl Deployment {
         let transaction = key.sign_transaction(unsigned.clone());
         let fresh = keccak256(&transaction);
         let post = calling(self.config.portal, &Portal::exitCall { transaction });
-        let post = match self.ethereum.saved(key, &post)? {
+        let mut post = match self.ethereum.saved(key, &post)? {
             Some(saved) => saved,
             None if account.balance < cost => return Err(Error::CannotPay(cost)),
             // An exit has one form, so a stale nonce gives it an earlier one's bytes, and that one's receipt.
@@ -78,16 +77,40 @@ impl Deployment {
         let posted = posted_by(&post.input).expect("it has a new post's purpose");
         let hash = *posted.hash();
         // It stays in the outbox until there is a verdict, so that a rerun after a failed read posts no second exit.
-        self.ethereum.send_then(Until::Finalized, key, post, |receipt| -> Result<_> {
-            let enqueued = receipt.events::<Portal::Enqueued>(self.config.portal).next();
-            let index = enqueued.ok_or(Error::NoEffect(receipt.transaction_hash))?.index.saturating_to();
-            // Another command may have posted one meanwhile. Either may be the one that runs.
-            rival(unserved.end..index)?.map_or(Ok(()), Err)?;
-            Ok(self.await_verdict(chain, signer, &posted, index)?.map_or(Ok(hash), Err))
-        })?
+        let (mut entry, mut has_posted_again) = (self.ethereum.entry(key, &mut post)?, false);
+        let verdict = loop {
+            if let Ok(receipt) = self.ethereum.attempt(Until::Finalized, key, &mut entry, post.clone())? {
+                let enqueued = receipt.events::<Portal::Enqueued>(self.config.portal).next();
+                let index = enqueued.ok_or(Error::NoEffect(receipt.transaction_hash))?.index.saturating_to();
+                // Another command may have posted one meanwhile. Either may be the one that runs.
+                rival(unserved.end..index)?.map_or(Ok(()), Err)?;
+                break self.await_verdict(chain, signer, &posted, index)?;
+            }
+            // A post that fails is no verdict, since whoever saw it can send its exit.
+            match self.fate(chain, signer, &posted)? {
+                Fate::Settled(verdict) => break verdict,
+                Fate::Confirming => thread::sleep(POLL_INTERVAL),
+                Fate::CanRun if !std::mem::replace(&mut has_posted_again, true) => {
+                    tracing::warn!(transaction = %hash, "the post failed; posting the same exit again");
+                    let TxEip1559 { chain_id, to, input, .. } = post.clone();
+                    self.ethereum.sign_anew(
+                        key,
+                        &mut entry,
+                        TxEip1559 { chain_id, to, input, ..Default::default() },
+                    )?;
+                }
+                Fate::CanRun => {
+                    let cause =
+                        "its post failed, but whoever saw that can send it. Run the same command again";
+                    return Err(Error::UnknownOutcome(hash, cause.into()));
+                }
+            }
+        };
+        self.ethereum.keep_until_told(entry);
+        verdict.map(|()| hash)
     }
 
-    /// Ends once the exit has run, or a checkpoint owes it. Gives why, if it can never pay.
+    /// Ends once the exit is final, or a checkpoint owes it. The inner error says why it can never pay.
     ///
     /// That it can run now is no verdict: the node may not show what has taken its nonce, and a checkpoint that passes
     /// it over may be signed already.
@@ -97,14 +120,19 @@ impl Deployment {
         signer: Address,
         exit: &Signed<TxEip1559>,
         index: u64,
-    ) -> Result<Option<Error>> {
+    ) -> Result<Result<()>> {
         let (hash, mut has_told) = (*exit.hash(), false);
         loop {
             let (is_frozen, checkpoint) = (self.portal(Portal::isFrozenCall {})?, self.last_checkpoint()?);
             let is_behind = self.chain(chain).number("eth_blockNumber", json!([]))? < checkpoint.slot;
             match self.fate(chain, signer, exit)? {
-                Fate::HasRun => return Ok(None),
-                Fate::Failed(failure) => return Ok(Some(failure)),
+                Fate::Settled(verdict) => return Ok(verdict),
+                Fate::Confirming if is_frozen => {
+                    return Err(Error::UnknownOutcome(
+                        hash,
+                        "it is not final, and the portal has frozen".into(),
+                    ));
+                }
                 Fate::CanRun if is_behind => {
                     let cause =
                         "it is posted, but the node is behind the last checkpoint. Name another gateway";
@@ -113,9 +141,9 @@ impl Deployment {
                 Fate::CanRun if checkpoint.served > index => return Err(Error::PassedOver(hash)),
                 Fate::CanRun if is_frozen => return Err(Error::FrozenFirst(hash)),
                 Fate::CanRun if checkpoint.served == index && checkpoint.delivered > index => {
-                    return Ok(None);
+                    return Ok(Ok(()));
                 }
-                Fate::CanRun | Fate::IsFailing => {}
+                Fate::CanRun | Fate::Confirming => {}
             }
             if !std::mem::replace(&mut has_told, true) {
                 tracing::warn!(transaction = %hash, "the exit is posted; waiting until it runs, or a checkpoint owes it");
@@ -133,13 +161,10 @@ impl Deployment {
         } else if let Some(receipt) =
             node.request::<Option<Receipt>>("eth_getTransactionReceipt", json!([hash]))?
         {
-            Ok(match receipt.status.is_zero() {
-                false => Fate::HasRun,
-                true if node.has_finalized(&receipt)? => Fate::Failed(Error::Reverted(hash)),
-                true => Fate::IsFailing,
-            })
+            let verdict = if receipt.status.is_zero() { Err(Error::Reverted(hash)) } else { Ok(()) };
+            Ok(if node.has_finalized(&receipt)? { Fate::Settled(verdict) } else { Fate::Confirming })
         } else if node.nonce(signer, Finalized)? > nonce && node.has_not_executed(hash)? {
-            Ok(Fate::Failed(Error::Displaced(hash)))
+            Ok(Fate::Settled(Err(Error::Displaced(hash))))
         } else {
             let cause = "it is posted, but lacks its nonce or its coin for now. Run the same command again, with a gateway";
             Err(Error::UnknownOutcome(hash, cause.into()))

@@ -112,6 +112,10 @@ pub enum Error {
     NoLog(u64),
     #[error("transaction {0} is not final: its state is {1}")]
     NotFinal(TxHash, String),
+    #[error(
+        "the receipt of transaction {0} is not of a final block, as when a proxy has cached it. Name a gateway"
+    )]
+    StaleReceipt(TxHash),
     #[error("transaction {0} sent nothing over the bridge")]
     NoEffect(TxHash),
     #[error("fewer than three attesters signed the same: {0}")]

@@ -1,6 +1,6 @@
 //! Transactions that may have left, and whose outcome the user has not been told yet.
 //!
-//! Each has a file, with a line of hex for every version that was signed. All versions have one nonce.
+//! Each has a file, with a line of hex for every version that was signed. Only those with the last one's nonce count.
 
 use crate::{Error, Result};
 use alloy_consensus::{Signed, TxEip1559};
@@ -98,7 +98,7 @@ impl Entry {
     }
 
     pub fn versions(&self) -> &[Signed<TxEip1559>] {
-        &self.versions
+        self.versions.chunk_by(|one, next| one.tx().nonce == next.tx().nonce).next_back().unwrap_or_default()
     }
 
     pub fn add(&mut self, version: Signed<TxEip1559>) -> Result<()> {

@@ -78,27 +78,48 @@ impl Node {
         record: impl FnOnce(Receipt) -> Result<T, E>,
     ) -> Result<T, E> {
         let mut entry = self.entry(key, &mut tx)?;
-        let next = match entry.versions().last() {
-            Some(saved) => self.market()?.outbid(saved.tx(), Wait::Short),
-            None => Some(self.complete(key.address(), tx)?),
-        };
-        if let Some(next) = next {
-            entry.add(self.signed(key, next))?;
-        }
-        let receipt = self.settle(until, key, &mut entry)?;
-        let failure = match receipt.inspect(|it| self.newest_receipt.store(it.block_number.to(), Relaxed)) {
-            Some(receipt) if receipt.status.is_zero() => Error::Reverted(receipt.transaction_hash),
-            Some(receipt) => {
-                let recorded = record(receipt)?;
-                if let Some(outbox) = &self.outbox {
-                    outbox.keep_until_told(entry);
-                }
-                return Ok(recorded);
+        match self.attempt(until, key, &mut entry, tx)? {
+            Ok(receipt) => record(receipt).inspect(|_| self.keep_until_told(entry)),
+            Err(failure) => {
+                entry.close()?;
+                Err(failure.into())
             }
-            None => Error::Displaced(*entry.versions()[0].hash()),
-        };
-        entry.close()?;
-        Err(failure.into())
+        }
+    }
+
+    /// The inner error is a failure for good. The entry stays in the outbox, whatever comes of it.
+    pub(crate) fn attempt(
+        &self,
+        until: Until,
+        key: &Key,
+        entry: &mut Entry,
+        tx: TxEip1559,
+    ) -> Result<Result<Receipt>> {
+        match entry.versions().last() {
+            Some(saved) => {
+                if let Some(next) = self.market()?.outbid(saved.tx(), Wait::Short) {
+                    entry.add(self.signed(key, next))?;
+                }
+            }
+            None => self.sign_anew(key, entry, tx)?,
+        }
+        let receipt = self.settle(until, key, entry)?;
+        Ok(match receipt.inspect(|it| self.newest_receipt.store(it.block_number.to(), Relaxed)) {
+            Some(receipt) if receipt.status.is_zero() => Err(Error::Reverted(receipt.transaction_hash)),
+            Some(receipt) => Ok(receipt),
+            None => Err(Error::Displaced(*entry.versions()[0].hash())),
+        })
+    }
+
+    /// With the key's next nonce. Whatever the entry has must have failed for good.
+    pub(crate) fn sign_anew(&self, key: &Key, entry: &mut Entry, tx: TxEip1559) -> Result<()> {
+        entry.add(self.signed(key, self.complete(key.address(), tx)?))
+    }
+
+    pub(crate) fn keep_until_told(&self, entry: Entry) {
+        if let Some(outbox) = &self.outbox {
+            outbox.keep_until_told(entry);
+        }
     }
 
     /// A stale nonce would give two equal commands the same bytes, and both would take one receipt for theirs.
@@ -112,7 +133,7 @@ impl Node {
     }
 
     /// Fills in the chain. All deployments share one entry, so that other terms cannot pay for a second portal.
-    fn entry(&self, key: &Key, tx: &mut TxEip1559) -> Result<Entry> {
+    pub(crate) fn entry(&self, key: &Key, tx: &mut TxEip1559) -> Result<Entry> {
         tx.chain_id = self.number("eth_chainId", json!([]))?;
         let intent = |sender: Address, tx: &TxEip1559| {
             let to = tx.to.into_to().unwrap_or_default();

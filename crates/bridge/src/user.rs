@@ -131,7 +131,11 @@ impl Deployment {
             return Err(Error::NotFinal(hash, status["state"].to_string()));
         }
         let receipt: Option<Receipt> = self.home.request("eth_getTransactionReceipt", json!([hash]))?;
-        Ok(receipt.map(|receipt| receipt.logs).unwrap_or_default())
+        match receipt {
+            // A proxy may have cached it before a reorg.
+            Some(receipt) if !self.home.has_finalized(&receipt)? => Err(Error::StaleReceipt(hash)),
+            _ => Ok(receipt.map(|receipt| receipt.logs).unwrap_or_default()),
+        }
     }
 
     /// Gives how much of the withdrawal the daily cap has left unpaid.

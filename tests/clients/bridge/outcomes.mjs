@@ -6,11 +6,13 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { closeSync, openSync } from "node:fs";
 import { test } from "node:test";
-import { parseEther, toHex } from "viem";
+import { decodeAbiParameters, keccak256, parseEther, parseTransaction, slice, toHex } from "viem";
 import { call } from "../contracts.mjs";
 import { FAUCET, GATEWAY, chainId, connect, eventually, rpc } from "../support.mjs";
 import { reorg } from "../tools/operator.mjs";
 import { BINARY, COIN, Token, allDelivered, anvil, balance, bridge, deposit, faultyNode, flotilla, listToken, newKey, portal, without } from "./network.mjs";
+
+/** @import { Hex } from "viem" */
 
 /** @param {string} path */
 const gatewayAt = (path) => new URL(path, GATEWAY).href;
@@ -93,6 +95,28 @@ test("a forced withdrawal is posted again if a reorg of Ethereum drops it", asyn
   assert.equal((await rpc(1, "eth_getTransactionReceipt", await forcing)).status, "0x1");
   assert.ok((await balance(1, COIN, address)) < parseEther("1"));
 });
+
+for (const hasRun of [true, false]) {
+  test(`a forced withdrawal pays once if another transaction takes its post's nonce ${hasRun ? "after" : "before"} its exit has run`, async (t) => {
+    const { account, address, flags } = await fundedKey();
+    const rival = await account.signTransaction({ to: address, chainId: Number(await anvil("eth_chainId")), nonce: 0, gas: 21_000n, maxFeePerGas: 10n ** 11n });
+    /** @type {Promise<unknown> | undefined} */
+    let displaced;
+    /** @param {Hex} exit */
+    const displace = async (exit) => Promise.all([hasRun && rpc(1, "eth_sendRawTransaction", exit), anvil("eth_sendRawTransaction", rival)]);
+    const node = await faultyNode(t, async (method, params) => {
+      if (method !== "eth_sendRawTransaction") return undefined;
+      const { nonce, data = "0x" } = parseTransaction(params[0]);
+      if (nonce) return undefined;
+      await (displaced ??= displace(decodeAbiParameters([{ type: "bytes" }], slice(data, 4))[0]));
+      return keccak256(params[0]);
+    });
+    const hash = await flotilla("bridge", "withdraw", "--force", "--chain", 1, "--amount", 5, "--ethereum", node, ...flags);
+    assert.equal((await eventually(() => rpc(1, "eth_getTransactionReceipt", hash))).status, "0x1");
+    const nonces = [await rpc(1, "eth_getTransactionCount", address, "latest"), await anvil("eth_getTransactionCount", address, "latest")];
+    assert.deepEqual(nonces, ["0x1", hasRun ? "0x1" : "0x2"]);
+  });
+}
 
 test("a relayer pays a credit again if a restore has given up its payment", async (t) => {
   const to = (await connect(1, FAUCET).sendTransactionSync({ data: "0x60015ff3" })).contractAddress ?? assert.fail();
