@@ -13,6 +13,7 @@
 use crate::{
     Archiving, Backing, Deployment, Error, History, Key, Result,
     abi::{Bridge, Checkpoint, Portal, queue_digest},
+    history::Sealed,
     owed::Progress,
     quorum::Attestation,
     turns::Turns,
@@ -88,13 +89,16 @@ impl Attester {
             .with_state(Desk::new(&attester, 1))
     }
 
-    /// In seconds, from the slot's end to the start of the newest. So an outage alone makes no slot old.
+    /// The seconds for which the network has run since the slot. No checkpoint may be of genesis.
     pub(crate) fn age(&self, slot: Slot) -> Result<u64> {
+        if slot <= self.params.first_block.number(0) {
+            return Ok(u64::MAX);
+        }
         let newest = self.history.newest()?;
         if slot >= newest.slot {
             return Ok(0);
         }
-        Ok(newest.timestamp.saturating_sub(self.history.slot(slot + 1)?.timestamp))
+        Ok(running_s(&self.history.slot(slot + 1)?, &newest, self.params.slot_ms))
     }
 
     /// What a final slot's checkpoint is if no exit is owed.
@@ -157,7 +161,7 @@ impl Attester {
             _ => {}
         }
         let mut checkpoint = self.checkpoint_of(slot)?;
-        if slot > self.signable()?.slot {
+        if !self.may_sign(slot)? {
             return Err(Error::Unarchived(slot));
         }
         let delivered = checkpoint.delivered;
@@ -180,6 +184,11 @@ impl Attester {
             &self.key,
         ))
     }
+}
+
+/// From the start of one slot to that of a later one. An outage has no slots, so it alone makes no slot old.
+fn running_s(from: &Sealed, to: &Sealed, slot_ms: u64) -> u64 {
+    to.timestamp.saturating_sub(from.timestamp).min((to.slot - from.slot).saturating_mul(slot_ms) / 1000)
 }
 
 /// Each kind of request has its own turns, so that a slow Ethereum node or many exits hold up no other kind.
@@ -208,4 +217,22 @@ async fn answer<T: Serialize>(
         .run(client, reply)
         .await
         .unwrap_or_else(|panic| (StatusCode::INTERNAL_SERVER_ERROR, panic.to_string()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outage_makes_no_slot_old() {
+        let at = |slot, timestamp| Sealed {
+            slot,
+            timestamp,
+            hash: Default::default(),
+            state_roots: Default::default(),
+        };
+        let ages = [at(14, 110), at(14, 100_000), at(410, 1100), at(410, 105)]
+            .map(|to| running_s(&at(10, 100), &to, 2500));
+        assert_eq!(ages, [10, 10, 1000, 5]);
+    }
 }

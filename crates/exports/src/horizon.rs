@@ -3,8 +3,9 @@
 
 use crate::Result;
 use flotilla_archive::Archive;
-use flotilla_protocol::{RecordHash, RecordHeader, Slot};
-use std::sync::Arc;
+use flotilla_chain::{snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources};
+use flotilla_protocol::{RecordHash, RecordHeader, Shard, Slot};
+use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 use tokio::runtime::Handle;
 
 const MOST_SLOTS: usize = 256;
@@ -24,6 +25,24 @@ impl Horizon {
         }
     }
 
+    /// If the first archive goes on after a missing record, and has a later snapshot of each shard: the records that a
+    /// restore from those needs.
+    pub fn restart_after(&self, missing: Slot, shards: &[Shard]) -> Result<Option<RangeInclusive<Slot>>> {
+        self.runtime.block_on(async {
+            let (archive, mut first, mut last) = (&self.archives[0], Slot::MAX, missing);
+            if archive.later_than(missing).await?.is_none() {
+                return Ok(None);
+            }
+            for shard in shards {
+                let Some((slot, indexed)) = newest_snapshot(archive, *shard, missing).await? else {
+                    return Ok(None);
+                };
+                (first, last) = (first.min(indexed), last.max(slot));
+            }
+            Ok(Some(first..=last).filter(|needed| !needed.is_empty()))
+        })
+    }
+
     /// The newest archived record, or this one if none is later. `None` unless a few headers lead from this one to it.
     pub fn after(&self, mut last: Arc<RecordHeader>) -> Result<Option<Arc<RecordHeader>>> {
         self.runtime.block_on(async {
@@ -41,4 +60,22 @@ impl Horizon {
             Ok(Some(last))
         })
     }
+}
+
+/// Its slot and the last of its index, which are both later than `after`.
+async fn newest_snapshot(archive: &Archive, shard: Shard, after: Slot) -> Result<Option<(Slot, Slot)>> {
+    for source in snapshot_sources(shard) {
+        let names = archive.list_objects(&snapshot_folder(source)).await?;
+        let dated = BTreeSet::from_iter(names.iter().filter_map(|name| Some((snapshot_slots(name)?, name))));
+        for ((slot, indexed), name) in dated.into_iter().rev().filter(|((_, indexed), _)| *indexed > after) {
+            let is_own = match archive.info(slot).await {
+                Err(error) if error.is_not_found() => false,
+                info => snapshot_belongs_to(name, &info?.header),
+            };
+            if is_own {
+                return Ok(Some((slot, indexed)));
+            }
+        }
+    }
+    Ok(None)
 }

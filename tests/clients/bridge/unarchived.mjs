@@ -2,7 +2,7 @@
 // @ts-check
 
 import assert from "node:assert/strict";
-import { cpSync, existsSync, readFileSync, readdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, mkdirSync, readFileSync, readdirSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { maxUint256, toHex } from "viem";
@@ -114,6 +114,29 @@ export function testUnarchived({ token, archive, exports }) {
     assert.match(await get(`${url}/checkpoint/5`), /signature/);
     days = 5;
     await answers(`${url}/checkpoint/12`, /signature/);
+  });
+
+  test("an attester with a follower passes a gap in the archive once every shard has a snapshot after it", async (t) => {
+    const { copy, place, give } = await emptyCopy("replaced");
+    /** It reads only their names. @param {number} chain @param {number} slot @param {number} indexed */
+    async function snapshot(chain, slot, indexed) {
+      const [{ hash }, folder] = [await rpc(1, "flotilla_getSlot", toHex(slot)), join(place(0), `../shards/snapshots/${chain}-0-0`)];
+      mkdirSync(folder, { recursive: true });
+      writeFileSync(join(folder, `${padded(slot)}-${padded(indexed)}-${hash.slice(2)}-0`), "");
+    }
+    give(1, 2, 3, 7, 8, 9, 10);
+    await Promise.all([snapshot(1, 9, 7), snapshot(2, 8, 3)]);
+    const node = await faultyNode(t, (method, params) => (method === "eth_call" && params[0].data === call(portal, "lastCheckpoint").data ? toHex(0, { size: 32 }) : undefined));
+    const dir = dirWith("replaced-dir", "archive", `file://${copy}?id=${readFileSync(join(copy, "id"), "utf8").trim()}`);
+    const url = await another(t, "bereft", "--follower-port", `${sparePort()}`, "--dir", dir, "--ethereum", node);
+    await answers(`${url}/checkpoint/12`, /in the archive/);
+    assert.equal(await get(`${url}/slot`), "3");
+    await snapshot(2, 8, 6);
+    assert.equal(await get(`${url}/slot`), "3");
+    give(6);
+    assert.equal(await get(`${url}/slot`), "10");
+    assert.match(await get(`${url}/checkpoint/8`), /in the archive/);
+    assert.match(await get(`${url}/checkpoint/9`), /signature/);
   });
 
   test("while its gateway is silent, an attester signs only what the config's publisher has", async (t) => {

@@ -17,7 +17,7 @@ use flotilla_bridge::{
 };
 use flotilla_exports::{Exports, Feed, Horizon, Past, Tip, genesis_roots};
 use flotilla_follower::{Follower, Scope, Store};
-use flotilla_protocol::{Chain, Params, cluster::Cluster};
+use flotilla_protocol::{Chain, Params, Shard, cluster::Cluster};
 use futures::{FutureExt, future::LocalBoxFuture};
 use std::{
     net::{IpAddr, SocketAddr},
@@ -110,8 +110,11 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let backing = bridged::backing(&signer.dir.genesis()?, &cluster, is_test_network, Some(data_dir))?;
     let followed = args.follower_port.and_then(|_| Archive::of(&cluster).transpose()).transpose()?;
-    let archiving =
-        followed.map(|it| Archiving::new(Horizon { archives: vec![it], runtime: Handle::current() }));
+    let shards =
+        cluster.params.all_chains().iter().flat_map(|chain| Shard::all(chain, cluster.shard_bits(chain)));
+    let archiving = followed.map(|it| {
+        Archiving::new(Horizon { archives: vec![it], runtime: Handle::current() }, shards.collect())
+    });
     let (gateway, params) = (config.gateway.clone(), cluster.params);
     let deployment = Deployment::new(config).keeping_messages(data_dir.join("messages"));
     let (history, running) = match (&args.exports, args.follower_port) {
