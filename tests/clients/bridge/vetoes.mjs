@@ -170,8 +170,8 @@ test("two attesters that object drop a true checkpoint", async () => {
 });
 
 test("a builder that cannot read Ethereum takes payments only on the lease that it has saved", async (t) => {
-  // Hours have passed since the last checkpoint that pays, so the lease needs a new one that has waited out its delay.
-  await pass(DELAY);
+  // The lease ends two delays and three hours after the last checkpoint that pays, and needs a new one that has waited out its delay.
+  await pass(2 * DELAY + 3 * 3600);
   await eventually(refusesPayments);
   await eventually(async () => !(await portal.read("isPayable", [await last()])));
   await pass(DELAY);
