@@ -1,0 +1,115 @@
+// Expected failures of followers and history servers that have fallen behind.
+// @ts-check
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { cp, readdir, rm } from "node:fs/promises";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { pad, toHex } from "viem";
+import WebSocket from "ws";
+import { known } from "./known.mjs";
+import { useOwnCluster } from "./tools/cluster.mjs";
+
+await useOwnCluster("--chains", "2", "--slot-ms", "500");
+const { FAUCET, GATEWAY, ask, connect, eventually, reached } = await import("./support.mjs");
+const { follow, scratch, start } = await import("./tools/follower.mjs");
+const { paused, skip, urlAt } = await import("./tools/operator.mjs");
+const { open, skip: noBrowser } = await import("./tools/status-page.mjs");
+
+/** Gives its block, once that is final. @param {import("viem").Hex} to */
+async function pay(to) {
+  const { blockNumber } = await connect(1, FAUCET).sendTransactionSync({ to, value: 1n });
+  await reached("finalized", blockNumber);
+  return blockNumber;
+}
+
+/** Waits until that server is current, and has the block. @param {string} url @param {bigint} block */
+const serves = (url, block) => eventually(async () => (await ask(url, "eth_blockNumber")).result >= block);
+
+/**
+ * Runs `body` while a follower has lost its gateway, knows that it is behind, and lacks a final payment to `to`.
+ * @template T @param {import("node:test").TestContext} t @param {import("viem").Hex} to
+ * @param {(url: string) => Promise<T>} body @param {(url: string) => Promise<void>} [before] runs while it is still current
+ */
+async function whileBehind(t, to, body, before) {
+  const url = `${(await follow(t, to, new URL(urlAt(1, 1)).origin)).base}/chain/1`;
+  await serves(url, 1n);
+  await before?.(url);
+  return paused("gateway-1", async () => {
+    await eventually(async () => /has not caught up/.test((await ask(url, "eth_blockNumber")).error?.message ?? ""));
+    return { url, block: await pay(to), outcome: await body(url) };
+  });
+}
+
+if (!skip) {
+  known("N1470", "a watcher that begins at `latest` on a stale follower gets no old payment", async (t) => {
+    const to = pad("0x1470", { size: 20 });
+    const { url, block, outcome } = await whileBehind(t, to, (stale) => ask(stale, "flotilla_getPaymentsAfter", { to, fromBlock: "latest" }));
+    if (outcome.error?.code === -32002) return;
+    await serves(url, block);
+    const { payments } = await eventually(async () => (await ask(url, "flotilla_getPaymentsAfter", { to }, outcome.result.cursor)).result);
+    assert.equal(payments.length, 0, "N1470: it gave one that was final before the watcher began");
+  });
+
+  known("N1629", "a stale follower does not give an address's list as whole", async (t) => {
+    const to = pad("0x1629", { size: 20 });
+    const list = (/** @type {string} */ url) => ask(new URL("/any", url).href, "flotilla_getTransactionsByAddress", to);
+    const { url, block, outcome } = await whileBehind(t, to, list);
+    await serves(url, block);
+    assert.equal((await eventually(async () => (await list(url)).result)).transactions.length, 1);
+    assert.equal(outcome.error?.code, -32002, `N1629: ${JSON.stringify(outcome)}`);
+  });
+
+  known("N1471", "a stale follower tells its subscribers, or closes their sockets", async (t) => {
+    let hasHeard = false;
+    /** @param {string} url */
+    const subscribe = async (url) => {
+      const socket = new WebSocket(url.replace(/^http/, "ws"));
+      t.after(() => socket.terminate());
+      await once(socket, "open");
+      socket.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method: "eth_subscribe", params: ["flotilla_executedReceipts", { from: pad("0x1", { size: 20 }) }] }));
+      assert.ok(JSON.parse(`${(await once(socket, "message"))[0]}`).result);
+      for (const event of ["message", "close"]) socket.on(event, () => (hasHeard = true));
+    };
+    const { outcome } = await whileBehind(t, pad("0x1471", { size: 20 }), () => sleep(3_000).then(() => hasHeard), subscribe);
+    assert.ok(outcome, "N1471: the socket is open and silent");
+  });
+
+  known("N1331", "a history server whose archive and index have both stopped does not say that it has no more", async (t) => {
+    const [dir, to] = [process.env.FLOTILLA_DIR ?? "", pad("0x1331", { size: 20 })];
+    const [copy, store] = [join(scratch, "copy"), `file://${join(scratch, "public")}`];
+    const block = await pay(to);
+    await start(t, "publish", "--dir", dir, "--to", store, "--from", `${block - 2n}`);
+    const indexer = await start(t, "index", "--exports", store, "--to", store);
+    const history = async (/** @type {string} */ archive) => `${(await start(t, "history", "--archive", `file://${archive}`, "--index", store, "--port", "0")).base}/chain/1`;
+    await serves(await history(join(dir, "archive")), block + 30n);
+    await indexer.kill();
+
+    // Both are left as if their writes had stopped just before the payment. A file that is being written may go during the copy.
+    const isLater = (/** @type {string} */ path) => Number(/\/(\d{12})(\.record)?$/.exec(path)?.[1]) >= block;
+    await eventually(() => cp(join(dir, "archive"), copy, { recursive: true, filter: (path) => !isLater(path) }).then(() => true, () => false));
+    const entries = join(scratch, "public/index/v1/slots");
+    for (const path of await readdir(entries, { recursive: true })) if (isLater(path)) await rm(join(entries, path));
+    const url = await history(copy);
+    await eventually(async () => (await ask(url, "eth_getBlockByNumber", toHex(block - 1n), false)).result);
+
+    // It takes a moment to find that there is no next block.
+    for (let tries = 0; tries < 300; tries++, await sleep(100)) {
+      const { result } = await ask(url, "flotilla_getPaymentsAfter", { to, fromBlock: toHex(block - 1n) });
+      assert.deepEqual(result?.payments ?? [], []);
+      assert.notEqual(result?.hasMore, false, "N1331: it lacks a payment that is 30 blocks old, and says that it has no more");
+    }
+  });
+
+  if (!noBrowser) {
+    known("N1581", "a follower's status page does not call a network with a dead node healthy", async (t) => {
+      const { base } = await follow(t, "page", GATEWAY);
+      await paused("verifier-1", async () => {
+        await eventually(async () => (await ask(urlAt(0, "any"), "flotilla_getSilentNodes")).result?.includes("verifier-1"));
+        const { health } = await open(t, base);
+        assert.ok(await health(/^Healthy\.$/, 120_000).then(() => false, () => true), "N1581: it says \"Healthy.\"");
+      });
+    });
+  }
+}
