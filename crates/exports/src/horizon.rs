@@ -25,14 +25,10 @@ impl Horizon {
         }
     }
 
-    /// If the first archive goes on after a missing record, and has a later snapshot of each shard: the records that a
-    /// restore from those needs.
+    /// If the first archive has a snapshot of each shard after a missing record: the records that a restore from those needs.
     pub fn restart_after(&self, missing: Slot, shards: &[Shard]) -> Result<Option<RangeInclusive<Slot>>> {
         self.runtime.block_on(async {
             let (archive, mut first, mut last) = (&self.archives[0], Slot::MAX, missing);
-            if archive.later_than(missing).await?.is_none() {
-                return Ok(None);
-            }
             for shard in shards {
                 let Some((slot, indexed)) = newest_snapshot(archive, *shard, missing).await? else {
                     return Ok(None);

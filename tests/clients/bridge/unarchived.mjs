@@ -124,19 +124,20 @@ export function testUnarchived({ token, archive, exports }) {
       mkdirSync(folder, { recursive: true });
       writeFileSync(join(folder, `${padded(slot)}-${padded(indexed)}-${hash.slice(2)}-0`), "");
     }
-    give(1, 2, 3, 7, 8, 9, 10);
-    await Promise.all([snapshot(1, 9, 7), snapshot(2, 8, 3)]);
+    await eventually(() => existsSync(place(112, archive)));
+    give(1, 2, 3, 107, 108, 109, 110);
+    await Promise.all([snapshot(1, 109, 107), snapshot(2, 108, 3)]);
     const node = await faultyNode(t, (method, params) => (method === "eth_call" && params[0].data === call(portal, "lastCheckpoint").data ? toHex(0, { size: 32 }) : undefined));
     const dir = dirWith("replaced-dir", "archive", `file://${copy}?id=${readFileSync(join(copy, "id"), "utf8").trim()}`);
     const url = await another(t, "bereft", "--follower-port", `${sparePort()}`, "--dir", dir, "--ethereum", node);
-    await answers(`${url}/checkpoint/12`, /in the archive/);
+    await answers(`${url}/checkpoint/112`, /in the archive/);
     assert.equal(await get(`${url}/slot`), "3");
-    await snapshot(2, 8, 6);
+    await snapshot(2, 108, 106);
     assert.equal(await get(`${url}/slot`), "3");
-    give(6);
-    assert.equal(await get(`${url}/slot`), "10");
-    assert.match(await get(`${url}/checkpoint/8`), /in the archive/);
-    assert.match(await get(`${url}/checkpoint/9`), /signature/);
+    give(106);
+    assert.equal(await get(`${url}/slot`), "110");
+    assert.match(await get(`${url}/checkpoint/108`), /in the archive/);
+    assert.match(await get(`${url}/checkpoint/109`), /signature/);
   });
 
   test("while its gateway is silent, an attester signs only what the config's publisher has", async (t) => {
