@@ -12,6 +12,6 @@
 
 **The cause of those.** One failing seed, with five voters, was traced. Three stood together, and each voter stored their votes in turn, so the round took three syncs. But a first round is given at most 4.8 s, and two rivals stood again just as the third had won. The next round was split, and a rival with a longer log stood against the winner of the one after. Giving the first round longer was not tried: one stalled sync would then lengthen a failed round on healthy disks too, and rivals could still spoil later ones. `known_n157_…_in_one_round` shows the repeated rounds at 2 s in every run.
 
-**Left.** A vote's call times out after 4 s, so disks whose syncs always take about that long elect nobody (`known_n157_…`).
+**Left.** A vote's call times out after 4.8 s, so disks whose syncs always take about that long elect nobody (`known_n157_…`).
 
 **Test.** `slow_disks_still_elect_a_leader`. **Cost.** A third round begins about 0.4 s later than it did.

@@ -14,7 +14,7 @@ use super::{
     Archive, ArchiveError, Error,
     config_age::ConfigAge,
     ownership::{Witnesses, ends_of},
-    raft::is_empty,
+    raft::{LogId, is_empty},
     reach::{GetHeld, Held},
     revocations::forgotten,
     stream::Ending,
@@ -320,7 +320,9 @@ impl<'a> Guard<'a> {
                     missing.extend(forgotten.into_iter().map(|it| (it, Witness::Needed)));
                 }
                 let is_emptied = doubts.iter().any(|doubt| doubt.emptied);
-                if is_emptied && !reach.is_new && !self.has_disks_back(doubts) {
+                // Then they have cleared a doubt like this one, and no builder looks for a leader, or is heard.
+                let do_others_serve = reach.is_trusted && poll.inquiry.is_proven();
+                if is_emptied && !reach.is_new && !do_others_serve && !self.has_disks_back(doubts) {
                     missing.extend(self.unheard_builders(&request, &reach));
                 }
                 let rival = self.rival([&heard.chain_nodes, &unlisted], &reach).await;
@@ -333,12 +335,13 @@ impl<'a> Guard<'a> {
                     let all = heard.chain_nodes.values().chain(unlisted.values());
                     let ahead = all.filter(|node| reach.lacks_sealed(node) || reach.lacks_events(node));
                     let lost_branch = ahead.map(|node| node.sealed.0.max(node.bookmark.0)).max();
+                    let newest = poll.newest.last;
                     match self.verdict(poll, missing).await {
                         Verdict::Wait(awaited) => trust.wait_for(awaited),
                         // Even one that is excused gets one try.
                         _ if heard.archive.is_none() => {}
                         _ if reach.is_new && self.has_started => return Err(Error::SecondGenesis),
-                        verdict => self.clear(doubts, &verdict, &reach, lost_branch),
+                        verdict => self.clear(doubts, &verdict, (&reach, newest), lost_branch),
                     }
                 }
             } else if !is_in_doubt
@@ -351,7 +354,13 @@ impl<'a> Guard<'a> {
     }
 
     /// A witness may have seen a `lost_branch` that is later than the log's.
-    fn clear(&self, doubts: &Doubts, verdict: &Verdict<Awaited>, reach: &Reach, lost_branch: Option<Branch>) {
+    fn clear(
+        &self,
+        doubts: &Doubts,
+        verdict: &Verdict<Awaited>,
+        (reach, newest): (&Reach, Option<LogId>),
+        lost_branch: Option<Branch>,
+    ) {
         let may_have_lost = match verdict {
             // The disks that a restore or an earlier release wrote all look like copies.
             Verdict::NewBranch(Risk::Copies) => reach.has_served() && !reach.awaits_cutover,
@@ -362,7 +371,7 @@ impl<'a> Guard<'a> {
         let branch = (doubts.iter().max_by_key(|doubt| doubt.branch_after(0)))
             .filter(|_| may_have_lost && self.is_in_doubt())
             .map_or(0, |doubt| doubt.branch_after(lost_branch.unwrap_or(reach.branch)));
-        self.voter.trust.clear(&doubts.iter().map(|doubt| (doubt.id, branch)).collect());
+        self.voter.rejoin.clear(&doubts.iter().map(|doubt| (doubt.id, branch)).collect(), newest);
     }
 
     /// Those that may have slots which the log lacks.

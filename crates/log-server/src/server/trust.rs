@@ -58,7 +58,7 @@ pub(super) fn branch_offset() -> u32 {
 
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct Belief {
-    /// Its log has all that its peers had when it started.
+    /// Its log has all that its peers had when it started, and when its last doubt was cleared.
     pub caught_up: bool,
     pub open: Doubts,
     /// A leader commits these before it serves.
@@ -125,6 +125,10 @@ impl Trust {
 
     pub fn catch_up(&self) {
         self.change(|belief| belief.caught_up = true);
+    }
+
+    pub fn fall_behind(&self) {
+        self.change(|belief| belief.caught_up = false);
     }
 
     pub fn doubt_archive(&self, cause: String) {

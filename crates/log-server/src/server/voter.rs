@@ -174,8 +174,8 @@ impl Voter {
         let catch_up = async {
             self.rejoin.catch_up().await?;
             tracing::info!("caught up with the other voters");
-            raft::allow_elections(id, raft, &self.wal, &self.rejoin, &self.succession).await;
-            Ok(())
+            let elections = raft::allow_elections(id, raft, &self.wal, &self.rejoin, &self.succession);
+            try_join(elections.map(Ok), self.rejoin.keep_up()).await.map(drop)
         };
         let guard = try_join(Guard::new(&node, &self, &host).run(), self.adopt_disk());
         let share = self.rejoin.share_clearings().map(Ok);

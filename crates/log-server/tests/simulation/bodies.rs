@@ -265,6 +265,13 @@ fn a_leader_whose_disk_has_lost_the_only_body_of_an_entry_stops_and_does_not_com
         world.net.weather.lock().muted = Some((leader.clone(), "raft.body"));
         builder.appender.frame(frame.clone()).await.unwrap();
         sleep(Duration::from_millis(100)).await;
+        // A follower asks for the body once the leader has an entry for it.
+        let has_entry = async {
+            while calls(&world, "raft.body") == 0 {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(2), has_entry).await.expect("it is proposed");
         assert!(builder.is_stored_on(&world, leader));
         world.cut_power(&"builder-0".into());
         drop(builder);

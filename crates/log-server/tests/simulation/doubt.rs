@@ -54,6 +54,27 @@ fn the_newest_disks_lose_nothing_when_they_are_put_back() {
 }
 
 #[test]
+fn one_disk_that_is_put_back_is_not_outvoted_by_those_that_kept_waiting() {
+    for_seeds(seeds(0..24), async |dice| {
+        let (mut world, _, mut newest) = start_without_the_newest_disks(dice).await;
+        let (name, files) = newest.swap_remove(0);
+        world.cut_power(&name);
+        world.disks[&name].lock().files = files;
+        // The others get the first chance to elect a leader.
+        world.net.weather.lock().muted = Some((name.clone(), "raft.vote"));
+        world.start(&name);
+        sleep(Duration::from_secs(6)).await;
+        world.calm();
+        world.wait_for("a leader", |_| true).await;
+        // Those that waited were started with no archive.
+        if world.archive.is_some() {
+            world.names().iter().for_each(|name| world.cut_power(name));
+        }
+        world.settle().await;
+    });
+}
+
+#[test]
 fn the_wait_for_emptied_disks_outlasts_restarts() {
     for_seeds(seeds(0..6), async |dice| {
         let (mut world, behind, _) = start_without_the_newest_disks(dice).await;

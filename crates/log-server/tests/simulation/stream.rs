@@ -119,7 +119,8 @@ impl Scene {
             |name: &&Name| self.world.ready[*name].reason().is_some_and(|it| it.contains("flotilla vouch"));
         let leader = self.logs.iter().find(gives).expect("a voter that waits");
         assert_waits(&self.world, leader, why).await;
-        assert!(self.world.vouch(&[]).await.unwrap_err().awaited.iter().all(|it| it.name == without));
+        let awaited = self.world.vouch(&[]).await.unwrap_err().awaited;
+        assert!(!awaited.is_empty() && awaited.iter().all(|it| it.name == without));
         assert!(self.world.vouch(&[without]).await.unwrap().may_have_gone_back());
     }
 }

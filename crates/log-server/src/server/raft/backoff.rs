@@ -16,7 +16,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// The least time that the second round in a row gets. Each later one gets twice as much, up to the limit.
 const SECOND_ROUND: Duration = Duration::from_millis(600);
 const MAX_DOUBLINGS: u32 = 3;
-const LONGEST_ROUND: Duration = SECOND_ROUND.saturating_mul(1 << MAX_DOUBLINGS);
+pub(super) const LONGEST_ROUND: Duration = SECOND_ROUND.saturating_mul(1 << MAX_DOUBLINGS);
 /// Both sides store the vote, and then comes the first entry. A checkpoint may take two more.
 pub(super) const SYNCS_IN_ROUND: u32 = 5;
 /// An heir needs up to four round trips, and may be nearly a lease away.

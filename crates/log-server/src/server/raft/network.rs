@@ -38,7 +38,7 @@ use tokio::time::timeout;
 
 pub(super) const TIMEOUT: Duration = Duration::from_secs(1);
 /// A vote's sync may wait behind others.
-const VOTE_TIMEOUT: Duration = Duration::from_secs(4);
+const VOTE_TIMEOUT: Duration = super::backoff::LONGEST_ROUND;
 
 // An answer of `None` means that the voter is not taking part yet, is in doubt, or has barred the sender.
 

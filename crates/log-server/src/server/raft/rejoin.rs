@@ -32,7 +32,7 @@ use crate::server::{
 };
 use flotilla_log::{
     client::Contacts,
-    ledger::{RESTORE_STRIDE, StoreAddress},
+    ledger::{Clearings, RESTORE_STRIDE, StoreAddress},
     messages::Awaited,
 };
 use flotilla_net::{Peer, health::UNSERVED};
@@ -235,12 +235,25 @@ impl Rejoin {
         Some(other.is_sure && other.sync < UNSERVED && index(other.last()) + MAX_ENTRIES_SENT >= own)
     }
 
+    /// Clears doubts that were judged by a log which ends at `newest`. That disk may have come back since the floor was
+    /// set, and no older log may win the election that follows.
+    pub fn clear(&self, cleared: &Clearings, newest: Option<LogId>) {
+        let mut floor = self.floor.lock();
+        if newest > (*floor).max(self.wal.standing().1) {
+            *floor = newest;
+            self.trust.fall_behind();
+        }
+        self.trust.clear(cleared);
+    }
+
     /// Takes over what other voters have cleared, for ever. They may reach an archive or a node that this one cannot.
     pub async fn share_clearings(&self) {
         let share = |peer: Peer| async move {
             while !self.trust.get().open.is_empty() {
                 if let Ok(standing) = peer.call(&GetStanding, ASK_TIMEOUT).await {
-                    self.trust.clear(&standing.cleared);
+                    let is_news =
+                        self.trust.get().open.iter().any(|it| standing.cleared.contains_key(&it.id));
+                    self.clear(&standing.cleared, standing.floor.max(standing.last()).filter(|_| is_news));
                 }
                 sleep(4 * RETRY_PAUSE).await;
             }
@@ -300,7 +313,10 @@ impl Rejoin {
         };
         survey.cleared().for_each(|cleared| self.trust.clear(cleared));
         self.doubt_unless_sure(&survey).await;
-        *self.floor.lock() = survey.floor();
+        {
+            let mut floor = self.floor.lock();
+            *floor = survey.floor().max(*floor);
+        }
         let own = self.wal.standing().0;
         let leader_id = survey.highest_vote().into_iter().fold(own.leader_id, Ord::max);
         // A leader must be elected again: it may have forgotten entries that it sent in its term.
@@ -404,16 +420,28 @@ impl Rejoin {
             }
         };
         let reached = async {
-            while self.wal.standing().1 < *self.floor.lock() {
+            while !self.note_if_caught_up() {
                 sleep(RETRY_PAUSE).await;
             }
         };
         tokio::select! {
             biased;
-            () = reached => self.trust.catch_up(),
-            failure = lower_floor => return failure,
+            () = reached => Ok(()),
+            failure = lower_floor => failure,
         }
-        Ok(())
+    }
+
+    fn note_if_caught_up(&self) -> bool {
+        let floor = self.floor.lock();
+        (self.wal.standing().1 >= *floor).then(|| self.trust.catch_up()).is_some()
+    }
+
+    /// Catches up again whenever a [clearing](Self::clear) raises the floor.
+    pub async fn keep_up(&self) -> Result<(), Error> {
+        loop {
+            _ = self.trust.watch().wait_for(|belief| !belief.caught_up).await;
+            self.catch_up().await?;
+        }
     }
 
     /// Returns once all these peers have the doubt, so that no leader that this voter helps is without it.
