@@ -150,6 +150,9 @@ impl Driver {
             match effect {
                 Effect::Serve(epoch) => {
                     self.run = None;
+                    if epoch.is_none() {
+                        self.runner.faults.end_term();
+                    }
                     self.intake.serve(epoch);
                 }
                 Effect::StartRun(start) => {

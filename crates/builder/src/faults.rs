@@ -33,6 +33,12 @@ impl Faults {
         }
     }
 
+    /// A fault that has found no frame would otherwise strike in a later term, long after its tester expected it.
+    pub fn end_term(&self) {
+        let mut armed = self.0.lock();
+        *armed = Armed { crash_on: armed.crash_on, ..Armed::default() };
+    }
+
     pub fn crash_address(&self) -> Option<Address> {
         self.0.lock().crash_on
     }

@@ -50,3 +50,19 @@ fn a_planted_one_is_rejected_and_its_transaction_runs_while_a_true_one_becomes_f
     assert_eq!(gateway.reaches("final", &failed)["revisions"], 1, "verifiers rejected a true failed entry");
     plant(&cluster, &gateway);
 }
+
+#[test]
+fn a_planted_fault_that_found_no_frame_ends_with_its_builders_term() {
+    let cluster = cluster();
+    let (gateway, active) =
+        (cluster.gateway(0), || Some(cluster.status()["active_builder"].as_str()?.to_owned()));
+    gateway.send(&payment(5, 0, 6, 7));
+    let armed = active().unwrap();
+    cluster.arm(&armed, Misbehave::FailedEntry);
+    cluster.node(&armed).suspend();
+    let heir = until("the standby takes over", || active().filter(|name| *name != armed));
+    cluster.node(&heir).kill();
+    cluster.node(&armed).resume();
+    until("the first builds again", || active().filter(|name| *name == armed));
+    assert_eq!(gateway.outcome(&payment(5, 1, 6, 7))["status"], "0x1");
+}
