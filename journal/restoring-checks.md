@@ -27,3 +27,16 @@ A review listed each test that became less strict between 0.5.0 and 0.6.0. A mod
 | Each path in 20 storms of 64, not of 40 (e34d5d14). | **Sound.** It counts coverage and no promise. At a rate of a half, the old floor failed 44% of the time and the new one 0.1%. The path that nearly all storms reach could fall to a third unseen. |
 | Data from before 0.4.0 may answer "index is being rebuilt" for 120 s (65292a27, 7af97944). | **Sound.** Only that error is waited out, only for those releases, and a null or a wrong answer still fails. |
 | Any of a signing port's connections 551 to 600 may be the refused one (76a35981). | **Sound.** The limit is 512, one must be refused by the 600th as before, and another client must still be served. |
+
+## Checks that the fixes loosened
+
+Model testers who wrote none of the fixes read their changes to existing tests. These are looser than they were, and are not restored yet:
+
+| Test | What is looser |
+|---|---|
+| `doubt.rs`, `next_leader_reorgs_after_a_vouch` | Its vouch can lapse, and nothing checks that it took effect. |
+| `upgrade.rs` | It stamps 0.6.0's disks as originals, and so opens their journals before the node does. |
+| The `Backups` finale | It allows a new branch for copies, and does not demand one. |
+| `check`'s resends | A resend may share a pending send's refusal, as N1421 requires. Only half of the sampled ones ask for a receipt. A false -32010 is not caught. |
+| `cluster/resends.rs`, and the harness | The first no longer proves that a copy joined. The second retries -32011. |
+| `known-sizes`' pile-up and million-revoked | They demand no sign, and allow nine kinds of lateness. |

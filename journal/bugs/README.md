@@ -671,3 +671,23 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [U4: payments went on for hours after the portal was paused (fixed in part)](U4-payments-went-on-in-a-pause.md)
 - [V3: viem called a repeated payment's nonce too low](V3-repeat-called-a-low-nonce.md)
 - [N1670: a farewell can outlive a start, and then vouches for a snapshot](N1670-farewell-outlives-a-start.md)
+- [N1604: a new call passes a redo, and reads a value that a remaining transaction overwrites (open)](N1604-call-passes-the-redo.md)
+- [N1620, N1628: Foundry takes a receipt for a sealed block (open)](N1620-foundry-meets-an-open-block.md)
+- [N1627: web3.py throws at every event of `flotilla_executedReceipts` (open)](N1627-web3py-cannot-read-the-receipt-feed.md)
+- [N1629: a follower that knows it is behind gives address lists and the fee as current (open)](N1629-stale-follower-lists-as-current.md)
+- [N1647: after a long stop, attesters vetoed the checkpoint that they had just signed](N1647-true-checkpoint-vetoed-after-a-stop.md)
+- [N1649: replacing a bridged network's archive stops its checkpoints (open)](N1649-replaced-archive-stops-checkpoints.md)
+- [N1651: after final slots are given up, attesters that read an immutable copy never sign again (open)](N1651-immutable-copy-after-a-restore.md)
+- [N1722: one old export that cannot be rebuilt stops the filling of every later gap (open)](N1722-one-lost-export-stops-gap-filling.md)
+- [N1731: after a lone archive was replaced, attesters with followers signed no more](N1731-lost-archive-stops-attesters.md)
+- [N1732: `withdraw --force` said that it was safe to send again after its exit had paid](N1732-lost-post-pays-twice.md)
+- [N1740 to N1742: races in the bridge's own tests](N1740-races-in-the-bridges-tests.md)
+- [N1750: in a surge, sends with `resend` are refused more slowly (open)](N1750-marked-refusals-are-slow.md)
+- [N1751: a send could succeed after its `expiresAtMs` (open)](N1751-copy-outlives-its-expiry.md)
+- [N1752: viem's wait for a receipt throws in a redo of over 70 s (open)](N1752-viem-throws-in-a-long-redo.md)
+- [N1760: the newest disk came back, lost the election, and was overwritten](N1760-put-back-disk-loses-the-election.md)
+- [N1761: a reboot just after the leader dies can stop receipts for 12 s (open)](N1761-reboot-after-the-leader-dies.md)
+- [N1770: a planted fault outlived its builder's term](N1770-planted-fault-outlives-its-term.md)
+- [N1771: one voter asked for a vouch while the others served](N1771-lone-voter-waits-for-builders.md)
+- [N1772: a vote's call ran out before its round did](N1772-vote-expires-within-its-round.md)
+- [V2: a restore from the archive alone forgot the priority calls](V2-archive-lacks-priority-calls.md)
