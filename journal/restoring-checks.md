@@ -40,3 +40,5 @@ Model testers who wrote none of the fixes read their changes to existing tests. 
 | `check`'s resends | A resend may share a pending send's refusal, as N1421 requires. Only half of the sampled ones ask for a receipt. A false -32010 is not caught. |
 | `cluster/resends.rs`, and the harness | The first no longer proves that a copy joined. The second retries -32011. |
 | `known-sizes`' pile-up and million-revoked | They demand no sign, and allow nine kinds of lateness. |
+| `backlog.rs`, a burst of large frames | It takes 842 ms, so its limit went from 500 ms to 2 s. Bodies that are sent again have no bound, and retries can meet its count of shares. |
+| `vetoes.mjs` | One attester may veto if it lacks the slot. A 5 h lease is judged after nearly 8 h. |

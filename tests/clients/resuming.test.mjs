@@ -210,7 +210,9 @@ test("a cursor gives removals on a gateway that has restarted since, or says wha
     const settled = (await ask(urlAt(0, 1), AFTER, filters[1])).result;
     const partial = (await ask(urlAt(0, 1), AFTER, filters[1], settled.cursor)).result;
     const given = [await drain(urlAt(0, 1), filters[0]), { ...partial, logs: [...settled.logs, ...partial.logs] }];
-    await reorgAll();
+    // A slot that is sealed while the command starts leaves the oldest one alone.
+    const { blockNumber, blockHash } = given[0].logs[1];
+    await eventually(() => reorgAll().then(async () => (await rpc(1, "eth_getBlockByNumber", blockNumber, false))?.hash !== blockHash));
     return given;
   });
   assert.ok(large.logs.length > 1 && large.logs.length < 30_000, "it is within a block");

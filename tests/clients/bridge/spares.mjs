@@ -4,6 +4,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { join } from "node:path";
+import { text } from "node:stream/consumers";
 import { eventually } from "../support.mjs";
 import { BINARY, DIR, config, newKey } from "./network.mjs";
 
@@ -17,11 +18,13 @@ export const sparePort = () => nextPort++;
 export const get = (url) => fetch(url).then((reply) => reply.text(), () => "");
 
 /** @param {string} url @param {RegExp} pattern */
-export const answers = (url, pattern) => eventually(() => get(url).then((text) => pattern.test(text) && text));
+export const answers = (url, pattern) => eventually(() => get(url).then((reply) => pattern.test(reply) && reply));
 
 /** Runs a command for the rest of a test. @param {TestContext} t @param {string[]} args */
 export function during(t, ...args) {
-  const child = spawn(BINARY, args, { stdio: "ignore" });
+  const child = spawn(BINARY, args, { stdio: ["ignore", "ignore", "pipe"] });
+  const said = text(child.stderr);
+  child.on("exit", async (code) => code && console.error(`${args.slice(0, 2).join(" ")} failed: ${(await said).slice(-1000)}`));
   const closed = once(child, "close");
   t.after(() => (child.kill("SIGKILL"), closed));
 }

@@ -137,9 +137,10 @@ export function testStateless({ s3, dump, key, planted }) {
     await allServed();
   });
 
-  test("it signs with no gateway, but nothing that its gateway has not seen, or disputes", async (t) => {
+  // An attester signs nothing while the portal has a checkpoint that it has not reached, so none may be posted.
+  test("it signs with no gateway, but nothing that its gateway has not seen, or disputes", (t) => without(["relayer"], async () => {
     await checkImport("disputed");
-    const stuckAt = await newestSlot();
+    const stuckAt = Number((await rpc(1, "flotilla_getSlot", "finalized")).slot);
     let mode = "stuck";
     const gateway = await faultyNode(t, async (method, params) => {
       assert.notEqual(mode, "down");
@@ -162,7 +163,7 @@ export function testStateless({ s3, dump, key, planted }) {
     assert.match(await answers(url, /./), /other final records/);
     mode = "honest";
     await answers(url, /signature/);
-  });
+  }));
 
   test("a token that the import planted is not signed for, and everyone leaves with the archive alone", async () => {
     const [user, last, trustee, token] = [await newKey(key), await newKey(), await ownerKey(), await listToken(0)];
