@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use std::{
     fs, io,
     net::{Shutdown, TcpListener, TcpStream},
-    process::{Command, Stdio},
+    process::Command,
     sync::{Arc, Mutex},
     thread,
     time::Duration,
@@ -64,7 +64,7 @@ fn run_apart(cluster: &Cluster, name: &str, port_of: impl Fn(&str, u16) -> u16) 
         node["metrics_port"] = i64::from(metrics_port).into();
     }
     fs::write(apart.join("config.toml"), config.to_string()).unwrap();
-    Restarted(flotilla(&["node", "--name", name, "--dir"]).arg(apart).stderr(Stdio::null()).spawn().unwrap())
+    Restarted(flotilla(&["node", "--name", name, "--dir"]).arg(apart).spawn().unwrap())
 }
 
 #[test]
@@ -81,9 +81,12 @@ fn a_chain_node_that_is_cut_off_through_a_restore_is_not_believed() {
     until("there is a history", || (cluster.status()["archived_slot"].as_u64()? > 3).then_some(()));
     let slot = slot_of(&until("it has a receipt", || gateway.offer(&signed)));
     until("it is final", || (final_slot(&cluster)? >= slot).then_some(()));
-    let later = cluster.status()["sealed_slot"].as_u64().unwrap() + 1;
+    let mut stale = cluster.node("chain-0").clone();
+    let mut metrics: url::Url = stale.metrics.parse().unwrap();
+    metrics.set_port(metrics.port().map(|port| port + 50)).unwrap();
+    stale.metrics = metrics.into();
     until("the node has heard that", || {
-        dir.join(format!("apart-chain-0/data/chain-0/store/blocks/{later}")).exists().then_some(())
+        (stale.metric("flotilla_chain_final_slot")? >= slot as f64).then_some(())
     });
     link.cut();
 
@@ -108,7 +111,7 @@ fn a_chain_node_that_is_cut_off_through_a_restore_is_not_believed() {
         match gateway.call::<Value>(Some(signed.home), "eth_getTransactionCount", params.clone()) {
             Ok(count) => assert_eq!(count, "0x0", "a final block's state has a payment that was given up"),
             Err(error) if error.to_string().contains("is not the log's") => return Some(()),
-            Err(_) => {}
+            Err(error) => eprintln!("{error}"),
         }
         None
     });
