@@ -692,4 +692,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1772: a vote's call ran out before its round did](N1772-vote-expires-within-its-round.md)
 - [V2: a restore from the archive alone forgot the priority calls](V2-archive-lacks-priority-calls.md)
 - [N1780: a voter with a hung disk and the longest log stops a healthy majority (open)](N1780-hung-voter-with-the-longest-log.md)
-- [N1781: races in three tests (two causes not confirmed)](N1781-races-in-three-tests.md)
+- [N1781: races in four tests (two causes not confirmed)](N1781-races-in-four-tests.md)

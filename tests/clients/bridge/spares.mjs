@@ -1,6 +1,7 @@
 // Programs besides those that `up` started.
 // @ts-check
 
+import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { join } from "node:path";
@@ -18,7 +19,10 @@ export const sparePort = () => nextPort++;
 export const get = (url) => fetch(url).then((reply) => reply.text(), () => "");
 
 /** @param {string} url @param {RegExp} pattern */
-export const answers = (url, pattern) => eventually(() => get(url).then((reply) => pattern.test(reply) && reply));
+export function answers(url, pattern) {
+  let reply = "";
+  return eventually(async () => pattern.test((reply = await get(url))) && reply).catch(() => assert.fail(`${url} answers "${reply}", not ${pattern}`));
+}
 
 /** Runs a command for the rest of a test. @param {TestContext} t @param {string[]} args */
 export function during(t, ...args) {

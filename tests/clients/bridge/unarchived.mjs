@@ -9,7 +9,7 @@ import { maxUint256, toHex } from "viem";
 import { call, declaring } from "../contracts.mjs";
 import { FAUCET, GATEWAY, chainId, eventually, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
-import { ATTESTERS, COIN, DIR, Token, allDelivered, anvil, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, kill, listToken, newKey, portal } from "./network.mjs";
+import { ATTESTERS, COIN, DIR, Token, allDelivered, anvil, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, kill, listToken, newKey, portal, without } from "./network.mjs";
 import { another, answers, get, sparePort } from "./spares.mjs";
 import { checkpoint, wait } from "./waits.mjs";
 
@@ -140,7 +140,8 @@ export function testUnarchived({ token, archive, exports }) {
     assert.match(await get(`${url}/checkpoint/109`), /signature/);
   });
 
-  test("while its gateway is silent, an attester signs only what the config's publisher has", async (t) => {
+  // An attester signs nothing while the portal has a checkpoint that it has not reached, and these two lag. So none may be posted.
+  test("while its gateway is silent, an attester signs only what the config's publisher has", (t) => without(["relayer"], async () => {
     let isSilent = true;
     const gateway = await faultyNode(t, () => assert.ok(!isSilent), (path) => new URL(path, GATEWAY).href);
     const flags = ["--exports", `file://${exports}`, "--gateway", gateway];
@@ -150,7 +151,7 @@ export function testUnarchived({ token, archive, exports }) {
     assert.equal(await answers(`${wary}/slot`, /./), "0");
     isSilent = false;
     await answers(`${wary}/checkpoint/5`, /signature/);
-  });
+  }));
 
   test("an attester signs only what its archive has whole, and stops if the state can no longer be made from that", async (t) => {
     const { copy, place, give } = await emptyCopy("copy");
@@ -187,7 +188,7 @@ export function testUnarchived({ token, archive, exports }) {
     }
     await copyThrough(await newestSigned());
     const url = await another(t, "lagged", "--exports", `file://${exports}`, "--archive", `file://${copy}`, "--gateway", gateway);
-    /** Posts one, and gives a slot that has it. @param {() => Promise<unknown>} untilSeen */
+    /** @param {() => Promise<unknown>} untilSeen */
     async function postExit(untilSeen) {
       await answers(`${url}/slot`, new RegExp(`^${copied}$`));
       const { account, address } = await newKey();
@@ -195,22 +196,23 @@ export function testUnarchived({ token, archive, exports }) {
       await portal.write("exit", [await account.signTransaction({ ...call(bridge, "withdraw", COIN, 1n, address), ...terms })]);
       await allDelivered();
       await untilSeen();
-      return (await rpc(1, "flotilla_getStatus")).openSlot;
     }
-    /** @param {number} slot */
-    async function signsTheSame(slot) {
+    // With no relayer, no checkpoint passes the slot at which its copy ends.
+    const signsTheSame = () => without(["relayer"], async () => {
+      const slot = (await rpc(1, "flotilla_getStatus")).openSlot;
       await copyThrough(slot);
       const [own, others] = await Promise.all([url, config.attesters[0]].map((url) => answers(`${url}/checkpoint/${slot}`, /statement/)));
       assert.equal(JSON.parse(own).statement, JSON.parse(others).statement);
-    }
-    const slot = await postExit(() => eventually(() => provedAt));
+    });
+    await postExit(() => eventually(() => provedAt));
     isGone = true;
     // Without its first record, the copy can give no proof either.
     const first = readFileSync(place(1));
     rmSync(place(1));
-    await signsTheSame(slot);
+    await signsTheSame();
     writeFileSync(place(1), first);
-    await signsTheSame(await postExit(aWhile));
+    await postExit(aWhile);
+    await signsTheSame();
   });
 
   test("losing every disk while the archive is behind leaves a network that can be restored, and users who can leave", async () => {
