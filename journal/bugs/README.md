@@ -693,3 +693,6 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [V2: a restore from the archive alone forgot the priority calls](V2-archive-lacks-priority-calls.md)
 - [N1780: a voter with a hung disk and the longest log stops a healthy majority (open)](N1780-hung-voter-with-the-longest-log.md)
 - [N1781: races in four tests (two causes not confirmed)](N1781-races-in-four-tests.md)
+- [N1603: one reorg with a competitor stopped a redo for good](N1603-one-reorg-deadlocks-a-redo.md)
+- [N1626: a URL of another chain made the package say "dropped" of a payment that was then made](N1626-another-chains-url-proves-a-drop.md)
+- [N1743, N1744: gaps in a replaced archive (open)](N1743-gaps-in-a-replaced-archive.md)
