@@ -696,3 +696,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1603: one reorg with a competitor stopped a redo for good](N1603-one-reorg-deadlocks-a-redo.md)
 - [N1626: a URL of another chain made the package say "dropped" of a payment that was then made](N1626-another-chains-url-proves-a-drop.md)
 - [N1743, N1744: gaps in a replaced archive (open)](N1743-gaps-in-a-replaced-archive.md)
+- [N1850: two tests looked for the archive's folder as soon as a slot was final](N1850-tests-expect-the-archive-at-finality.md)

@@ -104,8 +104,7 @@ fn no_scrub_pass_counts_while_an_archive_is_away_or_lacks_an_object() {
     trade_and_archive(&cluster, 0);
     assert!(cluster.stop());
     let [first, second, away] = ["archive", "second", "away"].map(|name| cluster.dir.path().join(name));
-    let network =
-        first.read_dir().unwrap().flatten().find(|entry| entry.path().is_dir()).unwrap().file_name();
+    let network = cluster.archive_folder().file_name().unwrap().to_owned();
     let objects = |archive: &Path| archive.join(&network).join("shards/state");
     fs::create_dir_all(objects(&first)).and_then(|()| fs::create_dir(&second)).unwrap();
     // They take several times as long as the records.

@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use std::{
     cell::Cell,
     io::{BufRead, BufReader},
-    path::Path,
+    path::{Path, PathBuf},
     process::{Child, Command, Output, Stdio},
     time::{Duration, Instant},
 };
@@ -124,6 +124,14 @@ impl Cluster {
 
     pub fn status(&self) -> Value {
         serde_json::from_str(&exits(0, &mut self.command(&["status", "--json"]))).unwrap()
+    }
+
+    /// The network's folder in the archive. The first write makes it, which may be well after the first slots are final.
+    pub fn archive_folder(&self) -> PathBuf {
+        until("the archive has a folder", || {
+            let entries = std::fs::read_dir(self.dir.path().join("archive")).unwrap();
+            entries.flatten().map(|entry| entry.path()).find(|path| path.is_dir())
+        })
     }
 
     pub fn nodes(&self) -> Vec<Node> {

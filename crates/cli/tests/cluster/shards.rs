@@ -235,7 +235,7 @@ fn a_cluster_gains_an_archive_and_is_restored_from_its_snapshots_without_its_fir
         restarted
     });
     until("the backlog is archived", || (slot(&cluster, "archived_slot") > slot_of(&receipt)).then_some(()));
-    let folder = fs::read_dir(&archive).unwrap().map(|it| it.unwrap().path()).find(|it| it.is_dir()).unwrap();
+    let folder = cluster.archive_folder();
     let snapshots = || fs::read_dir(folder.join("shards/snapshots")).map_or(0, Iterator::count);
     until("every chain has a snapshot", || (snapshots() == 4).then_some(()));
     let taken = slot(&cluster, "final_slot");
@@ -312,8 +312,7 @@ fn a_snapshot_from_before_a_split_restores_the_parts() {
     ask(&cluster, "eth_sendRawTransactionSync", json!([old.raw]));
     cluster.gateway(0).reaches("final", &old);
     let receipt = ask(&cluster, "eth_getTransactionReceipt", json!([old.hash]));
-    let entries = fs::read_dir(cluster.dir.path().join("archive")).unwrap();
-    let folder = entries.flatten().map(|entry| entry.path()).find(|path| path.is_dir()).unwrap();
+    let folder = cluster.archive_folder();
     let snapshots = |shard: &str| folder.join("shards/snapshots").join(shard);
     let is_whole = |file: fs::DirEntry| !file.file_name().to_string_lossy().contains('#');
     until("there is a snapshot", || {

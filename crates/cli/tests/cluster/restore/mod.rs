@@ -104,8 +104,7 @@ impl Network {
     }
 
     fn folder(&self) -> PathBuf {
-        let mut entries = fs::read_dir(self.path("archive")).unwrap().flatten().map(|entry| entry.path());
-        entries.find(|path| path.is_dir()).unwrap()
+        self.cluster.archive_folder()
     }
 
     fn record(&self, slot: u64) -> PathBuf {
