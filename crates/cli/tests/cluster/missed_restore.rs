@@ -1,4 +1,4 @@
-//! A chain node that runs through a restore, cut off from the log.
+//! A chain node that runs through a restore, cut off from the others.
 
 use crate::{
     gateways::payment,
@@ -20,6 +20,10 @@ use std::{
 struct Link(Arc<Mutex<Option<Vec<TcpStream>>>>);
 
 impl Link {
+    fn new() -> Self {
+        Self(Arc::new(Some(Vec::new()).into()))
+    }
+
     /// The port that stands for `port`.
     fn to(&self, port: u16) -> u16 {
         let (listener, link) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.clone());
@@ -71,20 +75,26 @@ fn run_apart(cluster: &Cluster, name: &str, port_of: impl Fn(&str, u16) -> u16) 
 fn a_chain_node_that_is_cut_off_through_a_restore_is_not_believed() {
     let mut cluster =
         Cluster::up(&["--chains", "7", "--slot-ms", "500", "--chain-nodes=2", "--state-slots", "4096"]);
-    let (dir, link) = (cluster.dir.path().to_owned(), Link(Arc::new(Some(Vec::new()).into())));
+    let (dir, link) = (cluster.dir.path().to_owned(), Link::new());
     let final_slot = |cluster: &Cluster| cluster.status()["final_slot"].as_u64();
-    let moved = |name: &str, port| if name == "chain-0" { port + 50 } else { port };
-    let _stale = run_apart(&cluster, "chain-0", |name, port| {
-        if name.starts_with("log") { link.to(port) } else { moved(name, port) }
-    });
+    // Any node that it could still call would pass its port on to the voters, which would then find it ahead, and stop.
+    let _stale = run_apart(
+        &cluster,
+        "chain-0",
+        |name, port| {
+            if name == "chain-0" { port + 50 } else { link.to(port) }
+        },
+    );
+    let mut stale = cluster.node("chain-0").clone();
+    let mut metrics: url::Url = stale.metrics.parse().unwrap();
+    metrics.set_port(metrics.port().map(|port| port + 50)).unwrap();
+    // A copy that it took later would have no state of the payment's slot.
+    until("it has its shards", || ureq::get(metrics.join("/ready").unwrap().as_str()).call().ok());
+    stale.metrics = metrics.into();
     let (signed, gateway) = (payment(0, 0, 1, 1), cluster.gateway(0));
     until("there is a history", || (cluster.status()["archived_slot"].as_u64()? > 3).then_some(()));
     let slot = slot_of(&until("it has a receipt", || gateway.offer(&signed)));
     until("it is final", || (final_slot(&cluster)? >= slot).then_some(()));
-    let mut stale = cluster.node("chain-0").clone();
-    let mut metrics: url::Url = stale.metrics.parse().unwrap();
-    metrics.set_port(metrics.port().map(|port| port + 50)).unwrap();
-    stale.metrics = metrics.into();
     until("the node has heard that", || {
         (stale.metric("flotilla_chain_final_slot")? >= slot as f64).then_some(())
     });
@@ -100,7 +110,15 @@ fn a_chain_node_that_is_cut_off_through_a_restore_is_not_believed() {
     cluster.resume(&[]);
     // A gateway holds the last 16 final slots itself.
     until("the slot is old", || (final_slot(&cluster)? > slot + 20).then_some(()));
-    let _gateway = run_apart(&cluster, "gateway-1", moved);
+    // Not by the node's own port, which the log may come to record as one that chain-0 has left.
+    let _gateway =
+        run_apart(
+            &cluster,
+            "gateway-1",
+            |name, port| {
+                if name == "chain-0" { Link::new().to(port + 50) } else { port }
+            },
+        );
     let (gateway, params) = (
         Http::new(&cluster.url(1), Duration::from_secs(30)),
         json!([dev_accounts()[0].address, format!("{slot:#x}")]),
