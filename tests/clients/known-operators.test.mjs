@@ -50,7 +50,8 @@ async function pipeline(t, from) {
     const server = `${(await start(t, "history", "--archive", `file://${dir}/archive`, "--index", url, "--port", "0")).base}/chain/1`;
     for (let step = from; step < block; ) {
       step = Math.min(step + 40, block);
-      await eventually(async () => (await ask(server, "eth_getBlockByNumber", toHex(step), false)).result);
+      // The block itself may have the `stateRoot` of one before the index.
+      await eventually(async () => (await ask(server, "flotilla_getSlot", toHex(step))).result);
     }
     return server;
   };

@@ -92,7 +92,7 @@ if (!skip) {
     const entries = join(scratch, "public/index/v1/slots");
     for (const path of await readdir(entries, { recursive: true })) if (isLater(path)) await rm(join(entries, path));
     const url = await history(copy);
-    await eventually(async () => (await ask(url, "eth_getBlockByNumber", toHex(block - 1n), false)).result);
+    await eventually(async () => (await ask(url, "flotilla_getSlot", toHex(block - 1n))).result);
 
     // It takes a moment to find that there is no next block.
     for (let tries = 0; tries < 300; tries++, await sleep(100)) {
