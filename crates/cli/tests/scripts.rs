@@ -16,8 +16,8 @@ fn main() {
     let mut tests = Vec::new();
 
     for file in names_in("tests/clients", ".test.mjs") {
-        // These keep every core busy, and time a bystander meanwhile.
-        let is_timed = ["floods", "heavy-readers", "many-readers", "memory"].contains(&file.as_str());
+        // These keep every core busy, and time that work or a bystander.
+        let is_timed = ["floods", "heavy-readers", "many-readers", "memory", "redo"].contains(&file.as_str());
         let stage = if is_timed { "timed::" } else { "" };
         tests.push(Trial::test(format!("{stage}clients::{file}"), move || clients("--start", &file)));
     }

@@ -116,7 +116,7 @@ fn blocks_go_on_from_a_dumps_height_for_contracts_clients_and_auditors_and_after
 }
 
 #[test]
-fn a_load_with_a_reorg_passes_its_check_at_any_height() {
+fn a_reorg_under_load_passes_its_check_at_any_height() {
     let first = FIRST.to_string();
     let cluster = Cluster::up(&[
         "--workload",
