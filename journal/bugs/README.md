@@ -697,3 +697,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1626: a URL of another chain made the package say "dropped" of a payment that was then made](N1626-another-chains-url-proves-a-drop.md)
 - [N1743, N1744: gaps in a replaced archive (open)](N1743-gaps-in-a-replaced-archive.md)
 - [N1850: two tests looked for the archive's folder as soon as a slot was final](N1850-tests-expect-the-archive-at-finality.md)
+- [N1851: a test's cut-off chain node still told the others where it was](N1851-cut-off-node-gossips-its-port.md)
+- [N1852: tests waited for a block whose `stateRoot` is from before the index](N1852-block-needs-roots-before-the-index.md)
+- [N1853: two tests with time limits ran on shared cores](N1853-timed-tests-among-the-clusters.md)
+- [N1854: chain nodes' tests removed files while the node wrote them](N1854-chain-tests-race-the-nodes-writes.md)

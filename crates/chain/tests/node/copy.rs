@@ -45,8 +45,7 @@ async fn a_wiped_node_copies_from_two_others_while_slots_go_on() {
 async fn witnesses_outlive_the_loss_of_every_disk_that_they_were_written_to() {
     let mut rig = Rig::started(&["whole", "left", "right"], 9).await;
     for name in ["left", "right", "whole"] {
-        rig.stop(name).await;
-        fs::remove_dir_all(rig.store(name)).unwrap();
+        rig.wipe(name).await;
         rig.start(name, Filled(0)).await;
     }
     for slot in 1..=9 {
@@ -130,7 +129,7 @@ async fn a_wiped_node_rejects_a_copy_with_the_wrong_root() {
     rig.start("right", Shifted).await;
     rig.stop("right").await;
     let wrong = fs::read(&table).unwrap();
-    fs::remove_dir_all(rig.store("right")).unwrap();
+    rig.lose_store("right");
     rig.start("left", GENESIS).await;
     rig.start("right", GENESIS).await;
     rig.advance(6).await;

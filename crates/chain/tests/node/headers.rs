@@ -14,8 +14,7 @@ async fn headers_outlive_the_loss_of_every_disk_that_they_were_written_to() {
         rig.start(name, GENESIS).await;
     }
     for name in names {
-        rig.stop(name).await;
-        fs::remove_dir_all(rig.store(name)).unwrap();
+        rig.wipe(name).await;
         // Only a copy can give this node the right roots.
         rig.start(name, Filled(0)).await;
         for slot in 1..=rig.wait_for_final(name).await {

@@ -172,7 +172,11 @@ async fn known_n81_lookups_are_answered_while_a_lost_index_is_rebuilt() {
     // Until a lookup fails, nothing shows that the index is lost.
     rig.advance_until("it caches the index", async |rig| !rig.files("whole", "index").is_empty()).await;
     for folder in [rig.archived().join("shards/index"), rig.store("whole").join("index")] {
-        fs::read_dir(folder).unwrap().for_each(|chunk| _ = fs::remove_file(chunk.unwrap().path()));
+        let paths = fs::read_dir(folder).unwrap().map(|chunk| chunk.unwrap().path());
+        // The node stops if a file goes while it writes that.
+        paths
+            .filter(|path| path.extension() != Some("draft".as_ref()))
+            .for_each(|path| _ = fs::remove_file(path));
     }
     assert_eq!(rig.refusals_of_lookups().await, 0, "N81: lookups of the first {last} slots failed");
 }
@@ -287,7 +291,7 @@ async fn known_n81_drops_are_counted_while_an_earlier_releases_index_is_rebuilt(
 #[tokio::test(flavor = "multi_thread")]
 async fn an_unproved_index_finds_what_it_has_and_stays_unproved_in_copies_and_snapshots() {
     let mut rig = with_an_unproved_index().await;
-    fs::remove_dir_all(rig.store("whole")).unwrap();
+    rig.lose_store("whole");
     rig.place(&[("left", &[]), ("right", &[])], true).await;
     rig.start("whole", Filled(0)).await;
     rig.assert_unproved("whole").await;

@@ -407,8 +407,7 @@ async fn serves_from_the_log_the_blocks_that_it_has_no_room_for() {
 
     rig.start("left", Filled(0)).await;
     rig.start("right", Filled(0)).await;
-    rig.stop("whole").await;
-    fs::remove_dir_all(rig.store("whole")).unwrap();
+    rig.wipe("whole").await;
     rig.start("whole", Filled(0)).await;
     rig.expect_everything().await;
 }

@@ -129,7 +129,12 @@ impl Rig {
 
     pub async fn wipe(&mut self, name: &str) {
         self.stop(name).await;
-        fs::remove_dir_all(self.store(name)).unwrap();
+        self.lose_store(name);
+    }
+
+    /// In one step, since a stopped node's last thread may yet add a file.
+    pub fn lose_store(&self, name: &str) {
+        fs::rename(self.store(name), tempfile::tempdir().unwrap().path()).unwrap();
     }
 }
 
@@ -244,7 +249,7 @@ async fn the_index_moves_to_the_archive_and_a_new_copy_needs_no_old_record() {
     let aside = tempfile::tempdir().unwrap();
     let old = Vec::from_iter((1..12).map(|slot| format!("{slot:012}.record")));
     old.iter().for_each(|name| fs::rename(rig.archived().join(name), aside.path().join(name)).unwrap());
-    fs::remove_dir_all(rig.store("whole")).unwrap();
+    rig.lose_store("whole");
     rig.start("whole", Filled(0)).await;
     old.iter().for_each(|name| fs::rename(aside.path().join(name), rig.archived().join(name)).unwrap());
 
