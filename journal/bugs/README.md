@@ -701,3 +701,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1852: tests waited for a block whose `stateRoot` is from before the index](N1852-block-needs-roots-before-the-index.md)
 - [N1853: two tests with time limits ran on shared cores](N1853-timed-tests-among-the-clusters.md)
 - [N1854: chain nodes' tests removed files while the node wrote them](N1854-chain-tests-race-the-nodes-writes.md)
+- [N1855: a test listed exports while a killed publisher's write could still land](N1855-killed-publishers-last-write.md)

@@ -3,6 +3,7 @@
 use crate::{
     harness::{Cluster, Follower, Restarted, exits, flotilla, slot_of, until},
     import::{VAULT, accounts, dump, import},
+    operations::await_slots,
 };
 use alloy_primitives::{Address, B256, U256, keccak256};
 use flotilla_archive::Folder;
@@ -375,6 +376,8 @@ fn a_publisher_deletes_no_export_that_it_cannot_read() {
     publisher.prints("ready");
     rig.auditor().verifies(rig.send(0) + 5);
     drop(publisher);
+    // The server may yet finish a write that it was given.
+    await_slots(&rig.cluster, 0);
     let stored = rig.runtime.block_on(rig.exports().slots()).unwrap();
     let newest = Vec::from_iter(stored.iter().rev().take(5).map(|slot| name_of(slot + FIRST_BLOCK)));
     for name in &newest {
