@@ -96,6 +96,9 @@ struct Args {
     /// The same, but because verifiers reject the first record. The standby takes over and redoes it.
     #[arg(long, conflicts_with = "reorg", requires = "standby")]
     reject: bool,
+    /// Abandon every slot after so many seconds, and time the redo while the sends go on.
+    #[arg(long, conflicts_with_all = ["finalize", "reorg", "reject"])]
+    reorg_at: Option<f64>,
     /// Check one frame in this many against serial execution.
     #[arg(long, default_value_t = 25)]
     check_every: usize,
@@ -170,6 +173,9 @@ async fn main() {
         let builder = log.nodes.node("gateway-0").net.peer(log.nodes.cluster.node("builder-0").unwrap());
         others.spawn(send(builder, epoch, session, lane.clone(), start, window.clone()));
     }
+    if let Some(at) = args.reorg_at {
+        others.spawn(time_redo(log.clone(), start + Duration::from_secs_f64(at)));
+    }
     let until = start + Duration::from_secs_f64(args.seconds);
     let first = RecordHeader::genesis(&params).child(0, 0);
     let frames = gather(&mut follower, first, until, &recorder, &window).await;
@@ -220,6 +226,35 @@ async fn main() {
     std::process::exit(0);
 }
 
+async fn time_redo(log: Arc<TestLog>, at: Instant) {
+    let mut follower = log.client("gateway-0").follow(Select::Frames);
+    _ = timeout_at(at.into(), async {
+        loop {
+            follower.next().await;
+        }
+    })
+    .await;
+    let (start, cpu_before) = (Instant::now(), cpu_times());
+    abandon_all(&log, false).await;
+    let (mut total, mut cursor, mut included, mut first) = (None, 0, 0, None);
+    while total.is_none_or(|total| cursor < total) {
+        match follower.next().await.1 {
+            Event::Reorg(reorg) => total = Some(reorg.redo.transactions()),
+            Event::Frame(frame) if total.is_some() => {
+                (cursor, included) = (frame.header.redo_cursor, included + frame.header.transactions());
+                first.get_or_insert(start.elapsed());
+            }
+            _ => {}
+        }
+    }
+    let (took, passed) = (start.elapsed(), included - cursor);
+    print_cpu(&cpu_before, cpu_times(), cursor as usize);
+    let rate = cursor as f64 / took.as_secs_f64();
+    println!(
+        "{cursor} redone in {took:.2?}: {rate:.0} tx/s, and {passed} passed; the first after {first:.2?}"
+    );
+}
+
 async fn abandon_all(log: &TestLog, by_rejection: bool) {
     let operator = log.operator();
     if by_rejection {
@@ -249,6 +284,7 @@ async fn gather(
                 frames.push((frame, slot.clone(), Instant::now()));
                 until = until.max(Instant::now());
             }
+            Event::Reorg(reorg) => (slot, frames) = (reorg.open.clone(), Vec::new()),
             Event::Sealed { next, .. } if next.branch == slot.branch => slot = next.clone(),
             _ => {}
         }
