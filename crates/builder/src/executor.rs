@@ -41,6 +41,7 @@ pub struct Executor {
     pub clock: Clock,
     steering: Steering,
     long_runs: LongRuns,
+    allowed: LongRuns,
 }
 
 impl Executor {
@@ -58,6 +59,7 @@ impl Executor {
             clock: Clock::default(),
             steering: Steering::new(Default::default()),
             long_runs: LongRuns::default(),
+            allowed: LongRuns::default(),
         })
     }
 
@@ -70,6 +72,7 @@ impl Executor {
                 .with_clock(clock.clone()),
             steering: Steering::new(clock.clone()),
             long_runs: LongRuns::default(),
+            allowed: LongRuns::default(),
             fast: Engine::serial(params.clone()).with_clock(clock.clone()),
             clock,
             checker: None,
@@ -142,6 +145,11 @@ impl Executor {
         self.long_runs.clone()
     }
 
+    /// See [`Engine::allow`]. This is for the next call to [`Self::execute`].
+    pub fn allow(&mut self, times: LongRuns) {
+        self.allowed = times;
+    }
+
     pub fn needs_slot(&self) -> bool {
         self.fast.needs_slot()
     }
@@ -209,13 +217,16 @@ impl Executor {
         faults::crash_if_called(self.faults.crash_address(), transactions);
         let started = Instant::now();
         self.long_runs.clear();
+        let allowed = std::mem::take(&mut self.allowed);
         let Checked { mut outcome, found_fault } = match self.checker.as_ref().filter(|_| is_checked) {
             Some(checker) => checker.execute(state, env, transactions, limits, |state, run, limits| {
+                self.fast.allow(allowed.clone());
                 let proposal = self.fast.execute(state, env, run, limits);
                 self.long_runs.extend(self.fast.long_runs());
                 proposal
             }),
             None => {
+                self.fast.allow(allowed);
                 let outcome = self.fast.execute_on_part((state, whole), env, transactions, limits);
                 self.long_runs = self.fast.long_runs();
                 Checked { outcome, found_fault: false }

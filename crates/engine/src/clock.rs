@@ -64,8 +64,8 @@ impl Clock {
     }
 }
 
-/// Counts up while a call is held up by a transaction that is spending its gas. Gas runs out, so a watchdog can
-/// tell such a call from one that is stuck.
+/// Counts up while a call commits transactions, or is held up by one that is spending its gas. Both run out, so a
+/// watchdog can tell such a call from one that is stuck.
 #[derive(Clone, Debug, Default)]
 pub struct Pulse(Arc<AtomicU64>);
 

@@ -305,6 +305,14 @@ impl Engine {
         matches!(&self.kind, Kind::Parallel(parallel) if parallel.long.needs_slot)
     }
 
+    /// In this engine's next call, these transactions go aside only once a run has taken so long. That suits those that are
+    /// known to be heavy in strict order, where all else waits for them anyway. The call does not time a run that stays.
+    pub fn allow(&mut self, times: LongRuns) {
+        if let Kind::Parallel(parallel) = &mut self.kind {
+            parallel.allowed = times;
+        }
+    }
+
     /// For a while, has this transaction's target report missing keys only from the true state. That suits a contract whose calls
     /// steer each other's keys, since a guess on stale state would report keys that are not needed.
     pub fn stop_guessing(&mut self, transaction: &Transaction) {

@@ -12,6 +12,8 @@ use std::{
 /// Past its first missing key a run only guesses. It may miss this many keys, and one more for each that it had read.
 /// So the rounds of fetching for independent keys double in size, and those for a chain of dependent keys stay small.
 const FREE_GUESSES: usize = 32;
+/// A run that may take this long beats the pulse.
+const HOLD_UP: Duration = Duration::from_millis(20);
 /// A precompile cannot be interrupted, so its time is foreseen from its gas, at about the slowest's rate.
 const PRECOMPILE_NANOS_PER_GAS: u128 = 50;
 
@@ -42,7 +44,7 @@ impl Plain<'_> {
         let state = Watched { state, found: RefCell::default(), missed: Cell::new(0) };
         let (started, worked) = (self.clock.now(), (time != Duration::MAX).then(|| self.clock.worked()));
         let is_spent = || {
-            if worked.is_none() {
+            if time >= HOLD_UP {
                 self.pulse.beat();
             }
             // The second clock is the one that counts, and the first is cheaper to read.

@@ -11,6 +11,7 @@ use crate::{
 };
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Bytes, TxHash};
+use flotilla_engine::LongRuns;
 use flotilla_machine::exit::is_plain_withdrawal;
 use flotilla_protocol::{
     Branch, Chain, ChainIds, FailedEntry, Frame, FrameHash, RedoSource, Slot, Transaction,
@@ -21,6 +22,7 @@ use std::{
     collections::{BTreeMap, HashSet},
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 /// One of a redo's sources, at hand.
@@ -89,7 +91,13 @@ impl Item {
     pub fn account(&mut self, entry: Option<usize>, batch: &mut flotilla_protocol::Batch) {
         batch.dropped.append(&mut self.listed);
         match entry {
-            Some(at) => batch.transactions[at].revisions = self.revisions,
+            Some(at) => {
+                batch.transactions[at].revisions = self.revisions;
+                // The engine times only what ran aside.
+                if let Some(time) = self.cost.old_time(batch.transactions[at].executed.gas_used) {
+                    batch.long_runs.entry(at as u32).or_insert(time);
+                }
+            }
             None => batch.dropped.extend(self.revoked.into_iter().cycle().take(self.revisions.into())),
         }
     }
@@ -132,6 +140,16 @@ impl Item {
     }
 }
 
+/// What the engine is to [allow](flotilla_engine::Engine::allow) the heavy ones. Those behind one that is bound to go aside
+/// go there too, since a frame would discard their results.
+pub(super) fn allowances<'a>(offer: impl Iterator<Item = &'a Item>) -> LongRuns {
+    let offer = offer.take_while(|item| !item.cost.goes_aside());
+    offer
+        .filter_map(|item| item.cost.time_in_frame().zip(item.runnable()))
+        .map(|(time, it)| (it.hash, time))
+        .collect()
+}
+
 /// Some of a redo's transactions, in order.
 #[derive(Debug, Default)]
 pub struct Chunk {
@@ -141,6 +159,8 @@ pub struct Chunk {
     /// A slot, and the weight of its frames from before this run. So no frame of the redo is made without counting that.
     pub inherited_weight: (Slot, u64),
     pub(super) highest_gas_limit: u64,
+    /// What its long calls took on the old branch.
+    pub(super) long_time: Duration,
     /// By their old branches and slots, the items that are barred for a failed entry.
     pub(super) failed: BTreeMap<(Branch, Slot), Vec<FailedEntry>>,
 }
@@ -162,7 +182,8 @@ impl Chunk {
             }
         }
         let asked = chunk.items.iter().filter_map(|item| Some(item.runnable()?.envelope.gas_limit()));
-        Self { highest_gas_limit: asked.max().unwrap_or(0), ..chunk }
+        let long_time = chunk.items.iter().map(|item| item.cost.expected_time()).sum();
+        Self { highest_gas_limit: asked.max().unwrap_or(0), long_time, ..chunk }
     }
 
     /// There is an item for each place even if the frame has too few, since the cursor counts what the log counted.

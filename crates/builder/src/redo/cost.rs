@@ -31,6 +31,10 @@ const NANOS_PER_GAS: u64 = 10;
 const SLOWDOWN: u32 = 4;
 /// A frame gives no time for a short run, so any transaction may run for this long.
 const SHORT_RUN: Duration = Duration::from_millis(20);
+/// One that used this much gas may outlast what the engine gives a run before that goes aside.
+const HEAVY_GAS: u64 = 200_000;
+/// A frame waits for one that took up to this long, and for at most twice that. Others pass while a longer one runs aside.
+const LONGEST_IN_FRAME: Duration = Duration::from_millis(100);
 /// It may wait for new keys once for each cold read that its old gas could have paid for, and this much more often.
 const SPARE_ROUNDS: u64 = 8;
 const COLD_READ_GAS: u64 = 2_100;
@@ -59,6 +63,8 @@ pub struct Cost {
     paid: Duration,
     /// Whether it has had a dry run since it last got keys.
     is_tried: bool,
+    /// Whether it has run aside at its turn.
+    is_aside: bool,
     has_exceeded: bool,
     /// Whether it is proven not to do what it did before.
     has_diverged: bool,
@@ -112,12 +118,34 @@ impl Cost {
         (old_gas.saturating_sub(INTRINSIC_GAS) / COLD_READ_GAS + SPARE_ROUNDS).min(MAX_FETCH_ROUNDS.into())
     }
 
+    /// Whether it is known to be too long for a frame to wait for.
+    pub fn goes_aside(&self) -> bool {
+        self.is_aside || self.expected_time() > LONGEST_IN_FRAME
+    }
+
+    /// How long it may run within a frame, if it is heavy. That is no more than its allowance, so no charge is missed.
+    pub fn time_in_frame(&self) -> Option<Duration> {
+        let old = self.old.filter(|(gas, _)| *gas >= HEAVY_GAS)?;
+        Some(allowed_time(old).min(2 * LONGEST_IN_FRAME))
+    }
+
+    /// Zero unless its frame gave a time.
+    pub fn expected_time(&self) -> Duration {
+        self.old.map_or(Duration::ZERO, |(_, time)| time)
+    }
+
+    /// Its time on the old branch, if its frame gave one and it has used the same gas again.
+    pub fn old_time(&self, gas_used: u64) -> Option<Duration> {
+        self.old.filter(|(gas, time)| *gas == gas_used && !time.is_zero()).map(|(_, time)| time)
+    }
+
     /// Whether it has neither waited nor run long.
     pub fn is_untouched(&self) -> bool {
         self.missing.is_empty()
             && self.rounds + self.copies == 0
             && (self.reruns + self.paid).is_zero()
             && !self.has_exceeded
+            && !self.goes_aside()
     }
 
     pub fn is_too_costly(&self) -> bool {
@@ -140,6 +168,7 @@ impl Cost {
     /// Notes why it had to wait at its turn, and gives what the budget pays. `is_old` says whether the old branch read a key.
     pub fn charge_wait(&mut self, verdict: LeftOut, is_old: impl Fn(&ChainKey) -> bool) -> Duration {
         let before = HashSet::from_iter(std::mem::take(&mut self.missing));
+        self.is_aside |= verdict == LeftOut::Running;
         let LeftOut::Missing(keys) = verdict else { return Duration::ZERO };
         // All but one of the keys may be wrong guesses, and a failed read is asked for again.
         let is_new = !keys.iter().any(|key| is_old(key) || before.contains(key));

@@ -3,7 +3,7 @@
 //! Only items that have given no trouble are lent, and a worker deals with all of them or with none. Whatever needs a wait
 //! or a ruling comes back, for the [queue](super::RedoQueue) to attempt itself.
 
-use super::chunk::Item;
+use super::chunk::{Item, allowances};
 use flotilla_engine::{LeftOut, LongRuns};
 use flotilla_protocol::{Batch, Refusal, Transaction};
 use std::{sync::Arc, time::Duration};
@@ -20,6 +20,11 @@ impl Lent {
     /// Whether a frame may stand that leaves these out.
     pub fn accepts(left_out: &[(usize, LeftOut)]) -> bool {
         left_out.iter().all(|(_, why)| matches!(why, LeftOut::Refused(Refusal::NonceTooLow { .. })))
+    }
+
+    /// See [`flotilla_engine::Engine::allow`]. Call it before taking the offer.
+    pub fn allowances(&self) -> LongRuns {
+        allowances(self.0.iter())
     }
 
     /// The items keep none.

@@ -5,7 +5,7 @@
 
 use super::{
     Chunk, Lent, OwedKeys, RedoStart, Returned,
-    chunk::Item,
+    chunk::{Item, allowances},
     cost::TimeBudget,
     probation::{Probation, Verdict},
     review::{Reviewer, Ruling},
@@ -33,6 +33,8 @@ const FRAME_TRANSACTIONS: usize = 2048;
 const FRAME_BYTES: usize = 1 << 20;
 /// The most that are lent for one frame. A frame of new transactions waits for all that are out.
 pub const LENT_TRANSACTIONS: usize = 1024;
+/// A loan ends once its long calls took this long on the old branch, since one thread must run them all.
+const LENT_TIME: Duration = Duration::from_millis(30);
 /// After a transaction has had to wait or been charged, the next loan follows so many attempts in a row without either.
 const CLEAN_ATTEMPTS: u8 = 2;
 /// The work on transactions behind one that waits is wasted, but for the keys that they name. So offers shrink to this.
@@ -54,6 +56,8 @@ pub struct RedoQueue {
     /// The cursor of its last frame.
     issued_to: u64,
     highest_gas_limit: u64,
+    /// How many items have been loaded, and what their long calls took on the old branch.
+    loaded: (u32, Duration),
     items: VecDeque<Item>,
     /// The first place of each loan that is out, and the items of earlier ones that came to nothing.
     loans: VecDeque<u64>,
@@ -106,6 +110,7 @@ impl RedoQueue {
             loaded_to: start.cursor,
             issued_to: start.cursor,
             highest_gas_limit: 0,
+            loaded: Default::default(),
             items: VecDeque::new(),
             loans: VecDeque::new(),
             unused: Vec::new(),
@@ -160,6 +165,11 @@ impl RedoQueue {
         (self.loaded_to >= end).then_some(self.highest_gas_limit)
     }
 
+    /// Whether long calls take most of its time. Helpers would then wait for the slowest at the end of each frame.
+    pub fn is_heavy(&self) -> bool {
+        self.loaded.1 * LENT_TRANSACTIONS as u32 > LENT_TIME * self.loaded.0
+    }
+
     pub fn has_suspects(&self) -> bool {
         self.cursor() < self.probation.until
     }
@@ -174,6 +184,7 @@ impl RedoQueue {
             "chunks come in order"
         );
         self.unloaded -= chunk.items.len() as u64;
+        self.loaded = (self.loaded.0 + chunk.items.len() as u32, self.loaded.1 + chunk.long_time);
         self.loaded_to = self.loaded_to.max(chunk.end());
         self.highest_gas_limit = self.highest_gas_limit.max(chunk.highest_gas_limit);
         chunk.items.iter_mut().for_each(|item| item.bar_if_among(&self.guilty));
@@ -198,7 +209,13 @@ impl RedoQueue {
     /// It must be [able to](Self::can_lend).
     pub fn lend(&mut self, end: u64, now: Instant) -> Lent {
         self.budget.tick(now);
-        let next = self.items.iter().take(loan_size());
+        let mut time = Duration::ZERO;
+        let has_time = |item: &&Item| {
+            let before = time;
+            time += item.cost.expected_time();
+            before < LENT_TIME
+        };
+        let next = self.items.iter().take(loan_size()).take_while(has_time);
         let count = fitting(next.take_while(|item| item.place < end && is_plain(item)));
         self.loans.push_back(self.items[0].place);
         Lent(self.items.drain(..count).collect())
@@ -228,11 +245,11 @@ impl RedoQueue {
         }
     }
 
-    /// `execute` runs an offer in strict order.
+    /// `execute` runs an offer in strict order, [allowing](flotilla_engine::Engine::allow) some so long.
     pub fn attempt(
         &mut self,
         mut setting: Setting,
-        execute: impl FnOnce(&[Arc<Transaction>]) -> (Outcome, LongRuns),
+        execute: impl FnOnce(&[Arc<Transaction>], LongRuns) -> (Outcome, LongRuns),
     ) -> Progress {
         assert!(self.loans.is_empty(), "nothing passes what is owed");
         self.budget.tick(setting.now);
@@ -256,7 +273,8 @@ impl RedoQueue {
             if offer.is_empty() {
                 return Progress { trial: self.ask_child(0, &mut setting), ..progress };
             }
-            progress = self.settle(offer.len(), execute(&offer), &mut setting);
+            let allowed = allowances(self.items.iter().take(offer.len()));
+            progress = self.settle(offer.len(), execute(&offer, allowed), &mut setting);
             progress.garbage.extend(offer);
         }
         if progress.places > 0 {
@@ -416,7 +434,9 @@ impl RedoQueue {
             self.attempts_to_lend.saturating_sub(1)
         };
         let lacks_room = stop == Some(LeftOut::NoRoom);
-        self.resize_offers(dealt_with.len(), stop.is_some() && !lacks_room);
+        // The long calls behind one that runs aside start there too, but only if they are offered.
+        let shares_wait = stop == Some(LeftOut::Running) && long_runs.len() > 1;
+        self.resize_offers(dealt_with.len(), stop.is_some() && !lacks_room && !shares_wait);
         let mut progress = Progress { batch, load, lacks_room, ..Progress::default() };
         dealt_with.into_iter().for_each(|entry| self.pop_into(entry, &mut progress));
 

@@ -55,7 +55,7 @@ impl Term {
     /// Of the next frame that a worker takes. While verifiers set the pace, each must know what the last has used.
     pub(super) fn manner(&self, head: &Head) -> Manner {
         let runs_ahead = match self.gait {
-            gait if self.run.redo.is_some() => gait == Gait::Smooth,
+            gait if let Some(redo) = &self.run.redo => gait == Gait::Smooth || redo.is_heavy(),
             _ if head.pace.is_on() => false,
             Gait::Smooth => {
                 self.crowd.is_busy() || self.has_backlog() || self.pool.lines.ready() < WORTH_HELPERS.start
@@ -122,7 +122,16 @@ impl Term {
         let mut offer = Stage::Offer.time(|| self.pool.offer_up_to(most, gas));
         let offered = take(&mut offer.transactions);
         if let Some(engine) = executor.fork().filter(|_| head.workers > 0 && self.run.redo.is_none()) {
-            let plan = Plan { offer: offered, lent: None, env, engine, manner, room, time: FRAME_TIME };
+            let plan = Plan {
+                offer: offered,
+                allowed: Default::default(),
+                lent: None,
+                env,
+                engine,
+                manner,
+                room,
+                time: FRAME_TIME,
+            };
             return self.run.flights.start(plan, Some(offer), now, effects);
         }
 

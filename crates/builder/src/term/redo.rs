@@ -99,6 +99,10 @@ impl Redoing {
         (self.queue.is_ready(head.redo_cursor) && !is_blocked).then(|| self.retry_at.unwrap_or(now))
     }
 
+    pub fn is_heavy(&self) -> bool {
+        self.queue.is_heavy()
+    }
+
     /// Whether a worker can take its next transactions.
     pub fn can_lend(&self, head: &Head) -> bool {
         !self.after_invalid_record && self.queue.can_lend(head.redo_cursor, self.slot_end())
@@ -213,8 +217,8 @@ impl Term {
         if let Some(engine) = executor.fork().filter(|_| manner == Manner::Ahead && redo.can_lend(head)) {
             let mut lent = redo.queue.lend(redo.slot_end(), now);
             let room = self.run.budget.room(&head.params, head.tip.record(), Duration::ZERO);
-            let offer = lent.take_offer();
-            let plan = Plan { offer, lent: Some(lent), env, engine, manner, room, time: FRAME_TIME };
+            let (allowed, offer) = (lent.allowances(), lent.take_offer());
+            let plan = Plan { offer, allowed, lent: Some(lent), env, engine, manner, room, time: FRAME_TIME };
             return self.run.flights.start(plan, None, now, effects);
         }
         let env = &env;
@@ -238,7 +242,8 @@ impl Term {
                         pulse: executor.pulse(),
                         clock: executor.clock.clone(),
                     };
-                    redo.queue.attempt(setting, |offer| {
+                    redo.queue.attempt(setting, |offer, allowed| {
+                        executor.allow(allowed);
                         let mut outcome = executor.execute((view, view), env, offer, limits, is_checked);
                         FeeRecipient::mark_uses(&mut outcome, env);
                         (outcome, executor.long_runs())

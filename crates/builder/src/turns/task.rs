@@ -14,7 +14,7 @@ use crate::{
     stage::Stage,
 };
 use alloy_primitives::TxHash;
-use flotilla_engine::{Committed, Engine, Fork, LeftOut, Limits, Load, Order, Outcome, Turn};
+use flotilla_engine::{Committed, Engine, Fork, LeftOut, Limits, Load, LongRuns, Order, Outcome, Turn};
 use flotilla_protocol::{Chain, Key, SlotEnv, Transaction, Value};
 use flotilla_view::{ChainKey, Written};
 use parking_lot::RwLockReadGuard;
@@ -37,6 +37,8 @@ pub struct Plan {
     pub offer: Vec<Arc<Transaction>>,
     /// The redo's items, if the offer is of those.
     pub lent: Option<Lent>,
+    /// See [`Engine::allow`].
+    pub allowed: LongRuns,
     pub env: SlotEnv,
     pub engine: Fork,
     pub manner: Manner,
@@ -108,6 +110,7 @@ impl Task {
         let Self { mut plan, turn, shared, settled, commit, write, entry, encoder } = self;
         let (engine, cells, started) = (plan.engine.clone().engine(engine), &shared.cells, Instant::now());
         faults::crash_if_called(faults.crash_address(), &plan.offer);
+        engine.allow(std::mem::take(&mut plan.allowed));
         let overlay = &Overlay::new(cells);
         let mut commit = Commit {
             plan: &plan,

@@ -28,6 +28,7 @@ fn commit_behind_a_slow_write(meanwhile: impl FnOnce(&Turns)) -> (usize, U256) {
             (executor.fork().unwrap(), Budget::after(&genesis).room(&params, &genesis, Duration::ZERO));
         let offer = vec![sign(0, nonce, address(2), 10)];
         let plan = Plan {
+            allowed: Default::default(),
             offer,
             lent: None,
             env: env.clone(),

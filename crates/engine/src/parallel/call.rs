@@ -319,6 +319,7 @@ impl<'c, 'a, S: StateReader + Sync> Call<'c, 'a, S> {
             committer.take_turn(turn, guess, &mut drafted, scratch);
         }
         committer.stats.committing += started.elapsed();
+        self.setting.plain.pulse.beat();
     }
 
     /// Unless another thread has taken them.

@@ -9,7 +9,7 @@ use super::{
     trailing::Mode,
 };
 use crate::{
-    Forecasts, LeftOut, Options,
+    Forecasts, LeftOut, LongRuns, Options,
     calls::{self, Calls, Route},
     cells::Trail,
     facts::Facts,
@@ -183,6 +183,8 @@ pub struct Setting<'a, S> {
     pub uncovered: &'a Marked,
     /// Targets that have had long transactions.
     pub long: &'a Marked,
+    /// See [`crate::Engine::allow`].
+    pub allowed: &'a LongRuns,
     pub setbacks: &'a Setbacks,
     /// Transactions that have gone aside.
     pub aside: HashSet<TxHash>,
@@ -308,6 +310,7 @@ impl<'a, S: StateReader> Setting<'a, S> {
     /// How long a transaction may run in the machine before it goes aside.
     pub fn run_time(&self, transaction: &Transaction) -> Duration {
         let share = if self.long.contains(&target(transaction)) { SUSPECT_RUN_SHARE } else { RUN_SHARE };
-        if self.time == Duration::MAX { self.time } else { (self.time / share).max(LEAST_RUN_TIME) }
+        let least = self.allowed.get(&transaction.hash).copied().unwrap_or(LEAST_RUN_TIME);
+        if self.time == Duration::MAX { self.time } else { (self.time / share).max(least) }
     }
 }

@@ -66,6 +66,8 @@ pub struct Parallel {
     /// For runs outside any call.
     pub machine: Machine,
     pub long: LongWork,
+    /// See [`crate::Engine::allow`].
+    pub allowed: LongRuns,
 }
 
 /// What was aside when this thread last committed. See [`crate::Engine`] for each.
@@ -83,7 +85,13 @@ impl Parallel {
             .into_iter()
             .chain(shared.helpers.iter().cloned())
             .collect();
-        Self { shared, scratch, machine: calls.machine(), long: LongWork::default() }
+        Self {
+            shared,
+            scratch,
+            machine: calls.machine(),
+            long: LongWork::default(),
+            allowed: LongRuns::default(),
+        }
     }
 
     pub fn wait_for_background(&self) {
@@ -106,6 +114,7 @@ impl Parallel {
         memory.guide.publish(plain.env, state);
         let (advice, lines) = (memory.advice(shared.options), std::mem::take(&mut memory.lines));
         drop(memory);
+        let advice = advice.allowing(std::mem::take(&mut self.allowed));
 
         let setting = advice.setting((plain, state), (limits, roll.deadlines.clone()), aside);
         self.scratch.iter().for_each(|scratch| scratch.lock().sums.clear());
@@ -152,7 +161,8 @@ impl Parallel {
         let since = shared.flushed.load(Acquire);
         let mut memory = shared.memory.lock();
         memory.guide.publish(plain.env, state);
-        let advice = memory.advice_ahead(shared.options, plain.env);
+        let advice =
+            memory.advice_ahead(shared.options, plain.env).allowing(std::mem::take(&mut self.allowed));
         drop(memory);
 
         let chunks = Chunk::split(transactions, &advice.slow);

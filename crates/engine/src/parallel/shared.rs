@@ -17,7 +17,7 @@ use super::{
     shares::{Marked, Shares},
 };
 use crate::{
-    Limits, Options, Order, Stats,
+    Limits, LongRuns, Options, Order, Stats,
     library::{Library, Tally},
     plain::Plain,
     read_ahead::ReadAhead,
@@ -98,6 +98,7 @@ pub struct Advice {
     pub slow: Marked,
     forecast: Marked,
     uncovered: Marked,
+    allowed: LongRuns,
 }
 
 impl Shared {
@@ -186,6 +187,7 @@ impl Memory {
             slow: self.slow.clone(),
             forecast: self.contention.forecast.clone(),
             uncovered: self.contention.uncovered.clone(),
+            allowed: LongRuns::default(),
         }
     }
 
@@ -214,6 +216,10 @@ impl Memory {
 }
 
 impl Advice {
+    pub fn allowing(self, allowed: LongRuns) -> Self {
+        Self { allowed, ..self }
+    }
+
     pub fn setting<'a, S>(
         &'a self,
         (plain, state): (Plain<'a>, &'a S),
@@ -229,6 +235,7 @@ impl Advice {
             forecast: &self.forecast,
             uncovered: &self.uncovered,
             long: &self.long,
+            allowed: &self.allowed,
             setbacks: &self.setbacks,
             aside,
             time: limits.time,
