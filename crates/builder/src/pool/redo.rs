@@ -8,13 +8,14 @@ use crate::{
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
+    sync::Arc,
     time::Instant,
 };
 
 #[derive(Default)]
 pub(super) struct RedoWaits {
     /// `None` if there is no redo, or its keys are not known yet.
-    owed: Option<OwedKeys>,
+    owed: Option<Arc<OwedKeys>>,
     cursor: u64,
     /// The cursor at which the slot that is being redone ends.
     slot_end: u64,
@@ -31,22 +32,23 @@ impl RedoWaits {
 
 impl Pool {
     pub fn owe(&mut self, owed: OwedKeys, cursor: u64) {
-        self.redo.owed = Some(owed);
+        self.redo.owed = Some(owed.into());
         self.redo_reached(cursor);
     }
 
     /// Senders that waited for the redo get back in line. Gives the keys that were owed, for another thread to free.
-    pub fn end_redo(&mut self) -> Option<OwedKeys> {
+    pub fn end_redo(&mut self) -> Option<Arc<OwedKeys>> {
         self.redo_reached(u64::MAX);
         std::mem::take(&mut self.redo).owed
     }
 
-    pub fn owed(&self) -> Option<&OwedKeys> {
+    pub fn owed(&self) -> Option<&Arc<OwedKeys>> {
         self.redo.owed.as_ref()
     }
 
+    /// No frame may be out.
     pub fn owed_mut(&mut self) -> Option<&mut OwedKeys> {
-        self.redo.owed.as_mut()
+        self.redo.owed.as_mut().map(|owed| Arc::get_mut(owed).expect("a worker lets go before it reports"))
     }
 
     pub fn redo_reached(&mut self, cursor: u64) {

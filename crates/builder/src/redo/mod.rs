@@ -31,7 +31,7 @@ pub use kept::{Keepsake, Kept};
 pub use lent::{Lent, Returned};
 pub use load::Loader;
 pub use owed::OwedKeys;
-pub use passing::Passing;
+pub use passing::{Pass, Passing};
 pub use queue::{LENT_TRANSACTIONS, Progress, RUN_AHEAD, RedoQueue, Setting};
 pub use slots::Slots;
 pub use survey::Survey;

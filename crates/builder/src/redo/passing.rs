@@ -4,10 +4,11 @@
 //! that it may not have is withheld, so the engine leaves it out as if that key were cold.
 
 use super::OwedKeys;
-use flotilla_engine::{LeftOut, Outcome};
+use flotilla_engine::{LeftOut, Limits, Outcome};
 use flotilla_protocol::{Chain, Key, StateReader, Value};
 use flotilla_view::{ChainKey, View};
 use foldhash::HashSet;
+use std::sync::Arc;
 
 /// The state as new transactions may see it.
 #[derive(Clone, Copy)]
@@ -24,6 +25,37 @@ enum Withheld<'a> {
     None,
     These(&'a HashSet<ChainKey>),
     All,
+}
+
+/// The same rule for a frame that a worker executes among the redo's own. Those may take the redo past its cursor, which
+/// only makes it stricter than it need be.
+pub struct Pass {
+    pub owed: Arc<OwedKeys>,
+    pub cursor: u64,
+    /// What the redo leaves of the slot.
+    pub limits: Limits,
+}
+
+impl Pass {
+    #[inline(never)]
+    pub fn withholds(&self, chain: Chain, key: &Key) -> bool {
+        self.owed.bars_read(&(chain, *key), self.cursor)
+    }
+
+    pub fn allows(&self, writes: &[(Chain, Key, Value)]) -> bool {
+        !writes.iter().any(|(chain, key, _)| self.owed.bars_write(&(*chain, *key), self.cursor))
+    }
+}
+
+impl OwedKeys {
+    #[inline]
+    fn bars_read(&self, key: &ChainKey, cursor: u64) -> bool {
+        self.until(key).written > cursor
+    }
+
+    fn bars_write(&self, key: &ChainKey, cursor: u64) -> bool {
+        !matches!(key.1, Key::Code(_)) && self.until(key).used > cursor
+    }
 }
 
 impl<'a> Passing<'a> {
@@ -64,7 +96,7 @@ impl<'a> Passing<'a> {
         let chains = outcome.batch.changes.iter();
         let written =
             chains.flat_map(|(chain, changes)| changes.writes.iter().map(|(key, _)| (*chain, *key)));
-        written.filter(|key| !matches!(key.1, Key::Code(_)) && owed.until(key).used > cursor).collect()
+        written.filter(|key| owed.bars_write(key, cursor)).collect()
     }
 
     #[inline]
@@ -74,7 +106,7 @@ impl<'a> Passing<'a> {
         match self.withheld {
             Withheld::All => owed.until(&key).used > cursor,
             Withheld::These(keys) if keys.contains(&key) => true,
-            Withheld::These(_) | Withheld::None => owed.until(&key).written > cursor,
+            Withheld::These(_) | Withheld::None => owed.bars_read(&key, cursor),
         }
     }
 }

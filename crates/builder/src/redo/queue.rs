@@ -191,19 +191,23 @@ impl RedoQueue {
         self.items.extend(chunk.items);
     }
 
-    /// Whether a worker can take the next items, given the log's cursor and the first place of a later slot.
-    pub fn can_lend(&self, committed: u64, end: u64) -> bool {
-        let is_calm = self.attempts_to_lend == 0
+    /// Whether nothing has lately needed a wait or a ruling.
+    pub fn is_calm(&self) -> bool {
+        self.attempts_to_lend == 0
             && !self.budget.is_spent()
             && !self.has_suspects()
-            && !self.owes_competing();
+            && !self.owes_competing()
+    }
+
+    /// Whether a worker can take the next items, given the log's cursor and the first place of a later slot.
+    pub fn can_lend(&self, committed: u64, end: u64) -> bool {
         let is_worth_it = self.loans.is_empty() || self.unloaded == 0 || self.items.len() >= loan_size();
         let can_go = |next: &Item| {
             is_plain(next)
                 && next.place < end
                 && next.place + LENT_TRANSACTIONS as u64 <= committed + RUN_AHEAD
         };
-        is_calm && is_worth_it && self.items.front().is_some_and(can_go)
+        self.is_calm() && is_worth_it && self.items.front().is_some_and(can_go)
     }
 
     /// It must be [able to](Self::can_lend).

@@ -56,8 +56,10 @@ impl Term {
             (Next::Seal, false)
         } else if has_redo && (!has_new || redo.is_some_and(|redo| redo.has_turn(self.redo_turn(now), now))) {
             (Next::Redo, redo.is_some_and(|redo| redo.can_lend(head)))
+        } else if redo.is_some() {
+            (has_new.then_some(Next::New)?, self.can_pass_on_worker(head, now))
         } else {
-            (has_new.then_some(Next::New)?, redo.is_none() && self.is_worth_joining())
+            (has_new.then_some(Next::New)?, self.is_worth_joining())
         };
         let can_join = can_run_ahead && self.manner(head) == Manner::Ahead && flights.has_room(head.workers);
         (flights.is_empty() || can_join).then_some(next)
@@ -77,7 +79,9 @@ impl Term {
         let may_be_stale = self.run.redo.as_ref().is_some_and(|redo| redo.needs_slot(env));
         (self.pool.has_work()
             && (may_be_stale || self.is_recent(head, env, now))
-            && !self.is_blocked_by_redo())
+            && !self.is_blocked_by_redo()
+            // Its limits would not count the other's.
+            && !(self.run.redo.is_some() && self.run.flights.has_pass()))
         .then(|| self.run.retry_at.max(self.log_holds_until(head, now)).unwrap_or(now))
     }
 

@@ -1,6 +1,6 @@
 //! A frame of new transactions, from its offer until that is settled.
 //!
-//! A worker executes it. The sequencer does so itself if it has none, and in a redo, where the engine reads the owed keys.
+//! A worker executes it. The sequencer does so itself if it has none, and in a redo that it cannot lend either.
 
 use super::{
     Term,
@@ -46,6 +46,8 @@ const SAMPLE_EVERY: usize = 61;
 /// What an offer has come to.
 struct Fate {
     began: Instant,
+    /// Most keys that it missed were then only withheld.
+    passes: bool,
     frame: Option<(Entry, Packing)>,
     left_out: Vec<(usize, LeftOut)>,
     wanted: Vec<ChainKey>,
@@ -101,7 +103,10 @@ impl Term {
     ) {
         let (gas, until_seal) = (head.pace.room(now), self.run.seal_at.saturating_duration_since(now));
         let (budget, params, committed) = (&self.run.budget, &head.params, head.tip.record());
+        let until_seal = if self.run.redo.is_some() { Duration::ZERO } else { until_seal };
         let (room, manner) = (budget.room(params, committed, until_seal), self.manner(head));
+        let is_for_worker =
+            head.workers > 0 && (self.run.redo.is_none() || self.can_pass_on_worker(head, now));
         let limits = match self.reserve_for_redo() {
             Some((owes, asks)) => budget.limits_beside_redo(params, committed, owes, asks),
             None => room.limits(),
@@ -121,11 +126,12 @@ impl Term {
         }
         let mut offer = Stage::Offer.time(|| self.pool.offer_up_to(most, gas));
         let offered = take(&mut offer.transactions);
-        if let Some(engine) = executor.fork().filter(|_| head.workers > 0 && self.run.redo.is_none()) {
+        if let Some(engine) = executor.fork().filter(|_| is_for_worker) {
             let plan = Plan {
                 offer: offered,
                 allowed: Default::default(),
                 lent: None,
+                pass: self.pass(limits),
                 env,
                 engine,
                 manner,
@@ -135,6 +141,7 @@ impl Term {
             return self.run.flights.start(plan, Some(offer), now, effects);
         }
 
+        self.run.redo.iter_mut().for_each(|redo| redo.has_clashed = false);
         let limits = Limits { time: FRAME_TIME, ..limits };
         let mut outcome = if self.run.redo.is_none() || self.is_recent(head, &env, now) {
             let passing = self.passing(&head.view);
@@ -147,7 +154,13 @@ impl Term {
         let frame = (!batch.transactions.is_empty()).then(|| self.apply(head, batch, load));
         effects.push(Effect::Free(Box::new(offered)));
         (self.reserving, self.run.is_slot_needed) = (executor.reserving(), executor.needs_slot());
-        self.settle((head, executor), offer, Fate { began: now, frame, left_out, wanted }, now, effects);
+        self.settle(
+            (head, executor),
+            offer,
+            Fate { began: now, passes: self.run.redo.is_some(), frame, left_out, wanted },
+            now,
+            effects,
+        );
     }
 
     /// Gives the view and the books a batch that the sequencer has executed.
@@ -169,12 +182,13 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) {
         self.run.flights.note(done);
-        while let Some((Flight { began, offer, held, encoded, .. }, done)) = self.run.flights.land() {
+        while let Some((Flight { began, offer, passes, held, encoded, .. }, done)) = self.run.flights.land() {
             let Done {
                 frame,
                 left_out,
                 wanted,
                 returned,
+                has_clashed,
                 reserving,
                 needs_slot,
                 roughness,
@@ -195,6 +209,8 @@ impl Term {
                     "it was void"
                 );
                 (self.reserving, self.run.is_slot_needed) = (reserving, needs_slot);
+                metrics::counter!("flotilla_builder_clashes_total").increment(has_clashed.into());
+                self.run.redo.iter_mut().for_each(|redo| redo.has_clashed = has_clashed);
                 let has_throttled = left_out.iter().any(|(_, why)| matches!(why, LeftOut::Throttled { .. }));
                 self.gait.note_footing(Footing {
                     needs_helpers,
@@ -202,7 +218,13 @@ impl Term {
                     is_busy: self.crowd.is_busy(),
                 });
                 let offer = offer.expect("its transactions are the pool's");
-                self.settle((head, executor), offer, Fate { began, frame, left_out, wanted }, now, effects);
+                self.settle(
+                    (head, executor),
+                    offer,
+                    Fate { began, passes, frame, left_out, wanted },
+                    now,
+                    effects,
+                );
                 self.reconsider(head, held);
             }
             head.cold.hurry();
@@ -213,7 +235,7 @@ impl Term {
         &mut self,
         (head, executor): (&mut Head, &mut Executor),
         offer: Offer,
-        Fate { began, frame, left_out, wanted }: Fate,
+        Fate { began, passes, frame, left_out, wanted }: Fate,
         now: Instant,
         effects: &mut Vec<Effect>,
     ) {
@@ -222,8 +244,7 @@ impl Term {
         let dealt_with =
             settled.included.len() + settled.refused.len() + settled.shed.len() + settled.missing.len();
         metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
-        // In a redo most keys that are missed are only withheld.
-        if self.run.redo.is_none() {
+        if !passes {
             self.gauge.settled(dealt_with, settled.missing.len(), now);
         }
 
@@ -242,7 +263,7 @@ impl Term {
             self.outbox.refuse(pending, refusal);
         }
         settled.shed.into_iter().for_each(|(reason, evicted)| self.shed(evicted, reason));
-        if self.run.redo.is_none() && !settled.missing.is_empty() {
+        if !passes && !settled.missing.is_empty() {
             executor.form_convoys(&head.view, &env, &mut self.pool, &mut settled.missing);
         }
         for (waiter, keys) in settled.missing {

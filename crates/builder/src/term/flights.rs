@@ -33,6 +33,8 @@ pub struct Flight {
     manner: Manner,
     /// `None` for a redo's frame.
     pub offer: Option<Offer>,
+    /// Its offer passes a redo.
+    pub passes: bool,
     /// Its strands' later transactions, each with its refusal if a trial has set it aside.
     pub held: Vec<(Pending, Option<Refusal>)>,
     pub encoded: oneshot::Receiver<Encoded>,
@@ -50,6 +52,10 @@ impl Flights {
 
     pub fn is_empty(&self) -> bool {
         self.out.is_empty()
+    }
+
+    pub fn has_pass(&self) -> bool {
+        self.out.iter().any(|flight| flight.passes)
     }
 
     /// When the oldest began, and the newest.
@@ -73,8 +79,17 @@ impl Flights {
         self.strands.extend(
             offer.iter().flat_map(Offer::strands).map(|strand| (self.printer.hash_one(strand), turn)),
         );
+        let passes = plan.pass.is_some();
         let (task, encoded) = self.turns.task(plan);
-        self.out.push_back(Flight { began: now, manner, offer, held: Vec::new(), encoded, done: None });
+        self.out.push_back(Flight {
+            began: now,
+            manner,
+            offer,
+            passes,
+            held: Vec::new(),
+            encoded,
+            done: None,
+        });
         effects.push(Effect::Execute(task.into()));
     }
 

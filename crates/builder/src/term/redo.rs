@@ -8,7 +8,8 @@ use crate::{
     head::Head,
     pending::Pending,
     redo::{
-        Chunk, FeeRecipient, OwedKeys, Passing, Progress, RedoQueue, RedoStart, Returned, Setting, Slots,
+        Chunk, FeeRecipient, OwedKeys, Pass, Passing, Progress, RedoQueue, RedoStart, Returned, Setting,
+        Slots,
     },
     trial::Finding,
     turns::{Entry, Manner, Plan},
@@ -35,6 +36,8 @@ pub struct Redoing {
     /// When its first attempt since the last frame of new transactions began.
     turn_began: Option<Instant>,
     has_let_pass: bool,
+    /// The last frame of new transactions would have written an owed key. Only the sequencer can run one again without that.
+    pub has_clashed: bool,
     /// When to try again, after an attempt that got nowhere.
     retry_at: Option<Instant>,
     moved_at: Instant,
@@ -50,6 +53,7 @@ impl Redoing {
             after_invalid_record: start.redo.after_invalid_record,
             turn_began: None,
             has_let_pass: false,
+            has_clashed: false,
             retry_at: None,
             moved_at: now,
             overfilled: None,
@@ -148,8 +152,24 @@ impl Term {
     /// The state as new transactions may see it.
     pub(super) fn passing<'a>(&'a self, view: &'a View) -> Passing<'a> {
         let owed =
-            |redo: &Redoing| (self.pool.owed().expect("nothing passes until then"), redo.queue.cursor());
+            |redo: &Redoing| (&**self.pool.owed().expect("nothing passes until then"), redo.queue.cursor());
         Passing::new(view, self.run.redo.as_ref().map(owed))
+    }
+
+    /// Whether a worker can take a frame of new transactions, among the redo's own.
+    pub(super) fn can_pass_on_worker(&self, head: &Head, now: Instant) -> bool {
+        self.run.redo.as_ref().zip(self.run.env.as_ref()).is_some_and(|(redo, env)| {
+            !redo.has_clashed
+                && !redo.after_invalid_record
+                && redo.queue.is_calm()
+                && self.manner(head) == Manner::Ahead
+                && self.is_recent(head, env, now)
+        })
+    }
+
+    /// For such a frame. Its `limits` leave room for the loans that are out, since the cursor has yet to pass those.
+    pub(super) fn pass(&self, limits: Limits) -> Option<Pass> {
+        Some(Pass { cursor: self.run.redo.as_ref()?.queue.cursor(), owed: self.pool.owed()?.clone(), limits })
     }
 
     /// Executes new transactions in a slot that only the redo keeps open. Those that would see how old it is must wait.
@@ -163,7 +183,7 @@ impl Term {
     ) -> Outcome {
         let redo = self.run.redo.as_ref().expect("any other stale slot is sealed");
         self.pool.redo_slot_ends_at(redo.slot_end());
-        let passing = Passing::new(view, self.pool.owed().map(|owed| (owed, redo.queue.cursor())));
+        let passing = Passing::new(view, self.pool.owed().map(|owed| (&**owed, redo.queue.cursor())));
         passing.execute(|state| executor.for_stale_slots.execute(state, env, offer, limits))
     }
 
@@ -218,7 +238,17 @@ impl Term {
             let mut lent = redo.queue.lend(redo.slot_end(), now);
             let room = self.run.budget.room(&head.params, head.tip.record(), Duration::ZERO);
             let (allowed, offer) = (lent.allowances(), lent.take_offer());
-            let plan = Plan { offer, allowed, lent: Some(lent), env, engine, manner, room, time: FRAME_TIME };
+            let plan = Plan {
+                offer,
+                allowed,
+                lent: Some(lent),
+                pass: None,
+                env,
+                engine,
+                manner,
+                room,
+                time: FRAME_TIME,
+            };
             return self.run.flights.start(plan, None, now, effects);
         }
         let env = &env;

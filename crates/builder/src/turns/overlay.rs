@@ -1,5 +1,6 @@
 //! Lets a frame's turn begin before the view has the writes of the frames before it.
 
+use crate::redo::Pass;
 use flotilla_engine::Writes;
 use flotilla_protocol::{Chain, Key, StateReader, Value};
 use flotilla_view::{ChainKey, Writer};
@@ -29,6 +30,7 @@ pub type Layers = Vec<Arc<Layer>>;
 pub struct Overlay<'a> {
     cells: &'a Writer,
     layers: OnceLock<Layers>,
+    pass: Option<&'a Pass>,
 }
 
 impl Layer {
@@ -55,8 +57,8 @@ impl Layer {
 }
 
 impl<'a> Overlay<'a> {
-    pub fn new(cells: &'a Writer) -> Self {
-        Self { cells, layers: OnceLock::new() }
+    pub fn new(cells: &'a Writer, pass: Option<&'a Pass>) -> Self {
+        Self { cells, pass, layers: OnceLock::new() }
     }
 
     /// Gives those that are still needed.
@@ -76,6 +78,9 @@ fn newest(layers: &Layers, chain: Chain, key: &Key) -> Option<Value> {
 impl StateReader for Overlay<'_> {
     #[inline]
     fn get(&self, chain: Chain, key: &Key) -> Option<Value> {
+        if self.pass.is_some_and(|pass| pass.withholds(chain, key)) {
+            return None;
+        }
         if let Some(value) = self.layers.get().and_then(|layers| newest(layers, chain, key)) {
             return Some(value);
         }

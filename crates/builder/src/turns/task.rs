@@ -10,7 +10,7 @@ use crate::{
     budget::{Room, Spent},
     executor::note_call,
     faults::{self, Faults},
-    redo::{FeeRecipient, Lent, Returned},
+    redo::{FeeRecipient, Lent, Pass, Returned},
     stage::Stage,
 };
 use alloy_primitives::TxHash;
@@ -37,6 +37,8 @@ pub struct Plan {
     pub offer: Vec<Arc<Transaction>>,
     /// The redo's items, if the offer is of those.
     pub lent: Option<Lent>,
+    /// Given if the offer is of new transactions, in a redo.
+    pub pass: Option<Pass>,
     /// See [`Engine::allow`].
     pub allowed: LongRuns,
     pub env: SlotEnv,
@@ -67,6 +69,8 @@ pub struct Done {
     pub left_out: Vec<(usize, LeftOut)>,
     pub wanted: Vec<ChainKey>,
     pub returned: Option<Returned>,
+    /// It would have written a key that the redo is owed. So it has had no effect, but later ones go on.
+    pub has_clashed: bool,
     /// See the [`Engine`]'s methods of these names.
     pub reserving: Option<TxHash>,
     pub needs_slot: bool,
@@ -97,6 +101,7 @@ struct Commit<'a, F> {
     layers: Layers,
     own: Option<Arc<Layer>>,
     written: Option<Written>,
+    has_clashed: bool,
 }
 
 impl Task {
@@ -111,7 +116,7 @@ impl Task {
         let (engine, cells, started) = (plan.engine.clone().engine(engine), &shared.cells, Instant::now());
         faults::crash_if_called(faults.crash_address(), &plan.offer);
         engine.allow(std::mem::take(&mut plan.allowed));
-        let overlay = &Overlay::new(cells);
+        let overlay = &Overlay::new(cells, plan.pass.as_ref());
         let mut commit = Commit {
             plan: &plan,
             shared: &shared,
@@ -125,22 +130,28 @@ impl Task {
             open: None,
             spent: None,
             written: None,
+            has_clashed: false,
         };
         let Plan { env, offer, room, .. } = &plan;
         let outcome = match plan.manner {
             Manner::Ahead => engine.execute_ahead(overlay, env, offer, (plan.limits(*room), &mut commit)),
             Manner::Alone => engine.execute_in_turn(overlay, env, offer, &mut commit),
         };
-        let (spent, written) = (commit.spent, commit.written.take());
+        let (spent, written, has_clashed) = (commit.spent, commit.written.take(), commit.has_clashed);
         drop(commit);
+        let passes = plan.pass.take().is_some();
         let Some((mut outcome, spent)) = outcome.zip(spent) else {
             return report(Done {
                 turn,
+                left_out: no_room(if passes { plan.offer.len() } else { 0 }),
                 returned: plan.lent.map(|lent| lent.give_back(plan.offer)),
                 roughness: engine.roughness(),
                 ..Done::default()
             });
         };
+        if has_clashed {
+            outcome = Outcome { left_out: no_room(plan.offer.len()), ..Outcome::default() };
+        }
         let long_runs = engine.long_runs();
         note_call(&mut outcome, (plan.offer.len(), &long_runs), started);
         FeeRecipient::mark_uses(&mut outcome, &plan.env);
@@ -161,6 +172,7 @@ impl Task {
             left_out,
             wanted,
             returned,
+            has_clashed,
             reserving: engine.reserving(),
             needs_slot: engine.needs_slot(),
             roughness: engine.roughness(),
@@ -172,10 +184,23 @@ impl Task {
     }
 }
 
+fn no_room(offered: usize) -> Vec<(usize, LeftOut)> {
+    (0..offered).map(|place| (place, LeftOut::NoRoom)).collect()
+}
+
 impl Plan {
     /// With no room, they let no transaction in.
     fn limits(&self, room: Room) -> Limits {
         let limits = room.limits().unwrap_or(Limits { load: Load::default(), ..Limits::NONE });
+        let limits = self.pass.as_ref().map_or(limits, |pass| Limits {
+            gas: limits.gas.min(pass.limits.gas),
+            transaction_gas: limits.transaction_gas.min(pass.limits.transaction_gas),
+            load: Load {
+                weight: limits.load.weight.min(pass.limits.load.weight),
+                code_bytes: limits.load.code_bytes.min(pass.limits.load.code_bytes),
+            },
+            ..limits
+        });
         Limits {
             time: self.time,
             order: if self.lent.is_some() { Order::Strict } else { Order::Free },
@@ -204,6 +229,8 @@ impl<F: FnOnce()> Turn for Commit<'_, F> {
         let lent = self.plan.lent.as_ref();
         if lent.is_some() && !Lent::accepts(left_out) {
             self.spent = None;
+        } else if self.plan.pass.as_ref().is_some_and(|pass| !pass.allows(&writes)) {
+            self.has_clashed = true;
         } else if lent.is_some() || left_out.len() < self.plan.offer.len() {
             match self.plan.manner {
                 Manner::Ahead => self.layers.push(self.own.insert(Layer::new(writes)).clone()),

@@ -31,6 +31,7 @@ fn commit_behind_a_slow_write(meanwhile: impl FnOnce(&Turns)) -> (usize, U256) {
             allowed: Default::default(),
             offer,
             lent: None,
+            pass: None,
             env: env.clone(),
             engine,
             manner: Manner::Ahead,
