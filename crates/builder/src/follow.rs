@@ -76,15 +76,17 @@ impl Following {
 
     async fn follow(mut self, has_time: watch::Receiver<bool>) -> UnknownRules {
         loop {
-            if let Err(unknown) = self.follow_until_fence(&has_time).await {
-                return unknown;
-            }
+            let epoch = match self.follow_until_fence(&has_time).await {
+                Ok(epoch) => epoch,
+                Err(unknown) => return unknown,
+            };
             tracing::warn!("verifiers found a record invalid, so the view is rebuilt from the log");
-            _ = self.sequencer.send(Input::Distrust).await;
+            _ = self.sequencer.send(Input::Distrust(epoch)).await;
         }
     }
 
-    async fn follow_until_fence(&mut self, has_time: &watch::Receiver<bool>) -> Result<(), UnknownRules> {
+    /// Gives the epoch that the fence began.
+    async fn follow_until_fence(&mut self, has_time: &watch::Receiver<bool>) -> Result<Epoch, UnknownRules> {
         let mut follower = self.log.follow(Select::Frames);
         let (mut lease, mut leased_at) = (None, Instant::now());
         let (mut inputs, mut takeover) = (FuturesOrdered::new(), JoinSet::new());
@@ -100,7 +102,10 @@ impl Following {
                             let builders = self.roster.with_role(Role::Builder).into_iter();
                             self.failover.set_builders(builders.map(|builder| builder.name).collect());
                             self.failover.fenced(previous, *epoch);
-                            return Ok(());
+                            while let Some(input) = inputs.next().await {
+                                _ = self.sequencer.send(input).await;
+                            }
+                            return Ok(*epoch);
                         }
                         (Event::CaughtUp { lease: current, .. } | Event::Epoch(current), _) => {
                             (lease, leased_at) = (Some(current.clone()), Instant::now());

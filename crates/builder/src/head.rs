@@ -8,8 +8,8 @@ use crate::{
 };
 use flotilla_lanes::{Pace, Tuning};
 use flotilla_protocol::{
-    Chain, Changes, Event, FrameHash, FrameHeader, LogIndex, Params, RecordHeader, Redo, Settings, Slot,
-    SlotEnv, Tip,
+    Chain, Changes, Epoch, Event, FrameHash, FrameHeader, Lease, LogIndex, Params, RecordHeader, Redo,
+    Settings, Slot, SlotEnv, Tip,
 };
 use flotilla_view::{Fetched, View};
 use std::{
@@ -49,6 +49,8 @@ pub struct Head {
     pub redo_cursor: u64,
     /// How many transactions at the redo's end no builder can have executed yet. A further reorg keeps that end.
     pub redo_untouched: u64,
+    /// The epoch of the last fence, if no redo was under way then. Nobody can begin the next while that epoch lasts.
+    pub calm_fence: Option<Epoch>,
     /// When it last saw a reorg, or caught up with one that is being redone.
     pub reorged_at: Option<Instant>,
     /// See [`TIME_BUDGET`].
@@ -78,6 +80,7 @@ impl Head {
             redo: None,
             redo_cursor: 0,
             redo_untouched: 0,
+            calm_fence: None,
             reorged_at: None,
             redo_budget: TIME_BUDGET,
         }
@@ -133,17 +136,26 @@ impl Head {
                 self.verified = *slot;
                 return self.pace.verified(*slot, now);
             }
-            Event::Epoch(_)
-            | Event::Heartbeat
+            Event::Epoch(_) => return self.redo_untouched = self.redo_untouched.min(self.beyond_reach()),
+            Event::Heartbeat
             | Event::Origins(_)
             | Event::Prioritised(_)
             | Event::Extract(_)
             | Event::Final { .. } => return,
         }
         self.redo.take_if(|redo| self.redo_cursor >= redo.transactions());
-        if !was_redoing || matches!(event, Event::Frame(_)) {
-            self.redo_untouched = self.redo_left().saturating_sub(RUN_AHEAD);
+        if let Event::CaughtUp { lease: Lease { epoch, holder: None }, .. } = event
+            && self.calm_fence == Some(*epoch)
+        {
+            self.redo_untouched = u64::MAX;
+        } else if !was_redoing || matches!(event, Event::Frame(_)) {
+            self.redo_untouched = self.beyond_reach();
         }
+    }
+
+    /// How many transactions at the redo's end a builder may not execute yet.
+    fn beyond_reach(&self) -> u64 {
+        self.redo_left().saturating_sub(RUN_AHEAD)
     }
 
     /// What is left of the redo. If `trusted` is given, only so many transactions at its end need no trial.

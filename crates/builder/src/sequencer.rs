@@ -42,8 +42,9 @@ pub enum Input {
         event: Event,
         digest: Option<Digest>,
     },
-    /// The cache may be wrong. An [`Event::Start`] follows.
-    Distrust,
+    /// The log has fenced the builder, which began this epoch, and the cache may be wrong. Every earlier event has come, and
+    /// an [`Event::Start`] follows.
+    Distrust(Epoch),
     Time(Clock),
     /// No leader of the log has lately been heard from.
     Leaderless,
@@ -270,7 +271,8 @@ impl Sequencer {
                 self.follow(&event, digest, now);
                 self.read_owed_keys();
             }
-            Input::Distrust => {
+            Input::Distrust(epoch) => {
+                head.calm_fence = head.redo.is_none().then_some(epoch);
                 self.step_down();
                 self.lease = None;
                 self.head.view.forget(self.head.view.final_slot());

@@ -145,7 +145,7 @@ impl Process {
         if let Event::Epoch(Lease { epoch, holder: None }) = event {
             self.failover.fenced(&self.sequencer.standing(now).lease.unwrap(), epoch);
             self.subscribe(log);
-            return Some(Input::Distrust);
+            return Some(Input::Distrust(epoch));
         }
         Some(Input::Log { index, event, digest: None })
     }

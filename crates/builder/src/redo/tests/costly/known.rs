@@ -65,7 +65,7 @@ fn known_k39_a_rejected_records_redo_fetches_no_final_key_again() {
         bench.warm(0);
         bench.unreadable = Some(Key::Account(address(0)));
         if after_invalid_record {
-            bench.handle(Input::Distrust);
+            bench.handle(Input::Distrust(0));
             bench.follow(Event::CaughtUp { lease: Lease::default(), redo: None, redo_cursor: 0 });
         }
         let mut bench = redo_on(bench, &owed);
