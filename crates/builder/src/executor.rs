@@ -132,6 +132,11 @@ impl Executor {
         self.fast.fork()
     }
 
+    /// For a worker to check its frame with.
+    pub fn plain(&self) -> Engine {
+        Engine::serial(self.params.clone()).with_pulse(self.pulse.clone())
+    }
+
     pub fn roughness(&self) -> f64 {
         self.fast.roughness()
     }

@@ -84,7 +84,7 @@ struct Args {
     /// touch costs 3 µs for each KiB.
     #[arg(long, default_value_t = 0)]
     touch_mib: usize,
-    /// Also run a standby. Its engine's threads and its counters are counted with the builder's.
+    /// Also run a standby, on the builder's cores. Its engine's threads and its counters are counted with the builder's.
     #[arg(long)]
     standby: bool,
     /// Make up verdicts, so that slots become final and written keys can leave the cache.
@@ -134,7 +134,7 @@ async fn main() {
     if args.pin {
         confine(&cores[..args.threads]);
     }
-    let builder = runtime("builder", 4);
+    let [builder, standby] = ["builder", "standby"].map(|name| runtime(name, 4));
     if args.pin {
         confine(&cores[args.threads..]);
     }
@@ -163,7 +163,7 @@ async fn main() {
     let mut follower = log.client("gateway-0").follow(Select::Frames);
     let epoch = first_epoch(&mut follower).await;
     if args.standby {
-        runtime("standby", 4).spawn(flotilla_builder::run_tuned(log.nodes.node("builder-1"), None, tuning));
+        standby.spawn(flotilla_builder::run_tuned(log.nodes.node("builder-1"), None, tuning));
     }
 
     eprintln!("sending");

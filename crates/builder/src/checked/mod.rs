@@ -4,12 +4,15 @@
 //! replays each run on another core, from the state that the proposals before it claim. The first run starts from the
 //! true state, so each run that agrees proves the start of the next. The frame ends at the first that does not, with the
 //! plain machine's result for it.
+//!
+//! While all goes well, a worker takes a whole frame instead, and replays it before the view gets its writes. One that is not
+//! [proven](is_proven) is void, with all that followed it, and comes here.
 
 mod run;
 #[cfg(test)]
 mod tests;
 
-pub use run::Proposed;
+pub use run::{Proposed, is_proven};
 
 use flotilla_engine::{Engine, LeftOut, Limits, Order, Outcome, Pulse};
 use flotilla_protocol::{Params, SlotEnv, StateReader, TX_GAS_CAP, Transaction};

@@ -30,8 +30,7 @@ pub enum Finding {
 
 impl Run {
     pub fn new(start: usize, offered: usize, limits: Limits, mut outcome: Outcome) -> Self {
-        // What is checked must be all that is packed. A program would also say what its slots are the hashes of.
-        outcome.batch.transactions.iter_mut().for_each(|included| included.rebuild(|_| ()));
+        spell_out(&mut outcome);
         let waiting = outcome.left_out.iter().find(|(_, why)| why.will_return());
         let places = start..start + waiting.map_or(offered, |(place, _)| *place);
         let chains = &outcome.batch.changes;
@@ -67,18 +66,45 @@ impl Run {
         env: &SlotEnv,
         offer: &[Arc<Transaction>],
     ) {
-        let limits = Limits { gas: self.limits.gas, order: Order::Strict, ..Limits::NONE };
-        let Outcome { batch, left_out, .. } = plain.execute(before, env, &offer[self.places.clone()], limits);
-        let refused = self.outcome.left_out.iter().take_while(|(_, why)| !why.will_return());
-        let finding = if left_out.iter().any(|(_, why)| matches!(why, LeftOut::Missing(_))) {
-            Finding::LacksKeys
-        } else if batch == self.outcome.batch && left_out.iter().eq(refused) {
-            Finding::Agrees
-        } else {
-            Finding::Differs
-        };
+        let finding =
+            replay(plain, (before, env), &offer[self.places.clone()], self.limits.gas, &self.outcome);
         self.finding.get_or_init(|| finding);
     }
+}
+
+/// What is checked must be all that is packed. A program would also say what its slots are the hashes of.
+fn spell_out(proposal: &mut Outcome) {
+    proposal.batch.transactions.iter_mut().for_each(|included| included.rebuild(|_| ()));
+}
+
+fn replay(
+    plain: &mut Engine,
+    (before, env): (&(impl StateReader + Sync), &SlotEnv),
+    transactions: &[Arc<Transaction>],
+    gas: u64,
+    proposal: &Outcome,
+) -> Finding {
+    let limits = Limits { gas, order: Order::Strict, ..Limits::NONE };
+    let Outcome { batch, left_out, .. } = plain.execute(before, env, transactions, limits);
+    let refused = proposal.left_out.iter().take_while(|(_, why)| !why.will_return());
+    if left_out.iter().any(|(_, why)| matches!(why, LeftOut::Missing(_))) {
+        Finding::LacksKeys
+    } else if batch == proposal.batch && left_out.iter().eq(refused) {
+        Finding::Agrees
+    } else {
+        Finding::Differs
+    }
+}
+
+/// Whether the plain machine gives this very outcome for a whole offer, of which none has had to wait.
+pub fn is_proven(
+    plain: &mut Engine,
+    before: (&(impl StateReader + Sync), &SlotEnv),
+    offer: &[Arc<Transaction>],
+    proposal: &mut Outcome,
+) -> bool {
+    spell_out(proposal);
+    replay(plain, before, offer, u64::MAX, proposal) == Finding::Agrees
 }
 
 /// The state after some runs.

@@ -131,6 +131,7 @@ impl Term {
                 offer: offered,
                 allowed: Default::default(),
                 lent: None,
+                plain: None,
                 pass: self.pass(limits),
                 env,
                 engine,

@@ -109,7 +109,7 @@ impl Redoing {
 
     /// Whether a worker can take its next transactions.
     pub fn can_lend(&self, head: &Head) -> bool {
-        !self.after_invalid_record && self.queue.can_lend(head.redo_cursor, self.slot_end())
+        self.queue.can_lend(head.redo_cursor, self.slot_end())
     }
 
     /// The first place that belongs in a later slot than its next.
@@ -160,7 +160,6 @@ impl Term {
     pub(super) fn can_pass_on_worker(&self, head: &Head, now: Instant) -> bool {
         self.run.redo.as_ref().zip(self.run.env.as_ref()).is_some_and(|(redo, env)| {
             !redo.has_clashed
-                && !redo.after_invalid_record
                 && redo.queue.is_calm()
                 && self.manner(head) == Manner::Ahead
                 && self.is_recent(head, env, now)
@@ -237,12 +236,14 @@ impl Term {
         if let Some(engine) = executor.fork().filter(|_| manner == Manner::Ahead && redo.can_lend(head)) {
             let mut lent = redo.queue.lend(redo.slot_end(), now);
             let room = self.run.budget.room(&head.params, head.tip.record(), Duration::ZERO);
+            let plain = redo.after_invalid_record.then(|| executor.plain().into());
             let (allowed, offer) = (lent.allowances(), lent.take_offer());
             let plan = Plan {
                 offer,
                 allowed,
                 lent: Some(lent),
                 pass: None,
+                plain,
                 env,
                 engine,
                 manner,

@@ -2,7 +2,7 @@
 
 use crate::redo::Pass;
 use flotilla_engine::Writes;
-use flotilla_protocol::{Chain, Key, StateReader, Value};
+use flotilla_protocol::{Batch, Chain, Key, StateReader, Value};
 use flotilla_view::{ChainKey, Writer};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
@@ -48,6 +48,14 @@ impl Layer {
         let write = |place: &u32| &self.writes[*place as usize];
         let is_it = |place: &u32| write(place).0 == chain && write(place).1 == *key;
         self.index.find(self.hasher.hash_one((&chain, key)), is_it).map(|place| &write(place).2)
+    }
+
+    /// Whether it has just the writes that this batch lists.
+    pub fn matches(&self, batch: &Batch) -> bool {
+        let listed =
+            || batch.changes.iter().flat_map(|(chain, it)| it.writes.iter().map(|write| (*chain, write)));
+        listed().count() == self.writes.len()
+            && listed().all(|(chain, (key, value))| self.get(chain, key) == Some(value))
     }
 
     /// The view must have all earlier ones too.

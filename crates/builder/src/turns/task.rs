@@ -8,6 +8,7 @@ use super::{
 use crate::{
     assembler::Encoded,
     budget::{Room, Spent},
+    checked::is_proven,
     executor::note_call,
     faults::{self, Faults},
     redo::{FeeRecipient, Lent, Pass, Returned},
@@ -39,6 +40,8 @@ pub struct Plan {
     pub lent: Option<Lent>,
     /// Given if the offer is of new transactions, in a redo.
     pub pass: Option<Pass>,
+    /// Given if the plain machine must [check](crate::checked) the loan.
+    pub plain: Option<Box<Engine>>,
     /// See [`Engine::allow`].
     pub allowed: LongRuns,
     pub env: SlotEnv,
@@ -102,6 +105,8 @@ struct Commit<'a, F> {
     own: Option<Arc<Layer>>,
     written: Option<Written>,
     has_clashed: bool,
+    /// Until then its writes stay out of the view, so that the overlay is still the state from before it.
+    awaits_check: bool,
 }
 
 impl Task {
@@ -116,6 +121,7 @@ impl Task {
         let (engine, cells, started) = (plan.engine.clone().engine(engine), &shared.cells, Instant::now());
         faults::crash_if_called(faults.crash_address(), &plan.offer);
         engine.allow(std::mem::take(&mut plan.allowed));
+        let mut plain = plan.plain.take();
         let overlay = &Overlay::new(cells, plan.pass.as_ref());
         let mut commit = Commit {
             plan: &plan,
@@ -131,12 +137,21 @@ impl Task {
             spent: None,
             written: None,
             has_clashed: false,
+            awaits_check: plain.is_some(),
         };
         let Plan { env, offer, room, .. } = &plan;
-        let outcome = match plan.manner {
+        let mut outcome = match plan.manner {
             Manner::Ahead => engine.execute_ahead(overlay, env, offer, (plan.limits(*room), &mut commit)),
             Manner::Alone => engine.execute_in_turn(overlay, env, offer, &mut commit),
         };
+        if let (Some(plain), Some(outcome), Some(own)) = (&mut plain, &mut outcome, &commit.own) {
+            if own.matches(&outcome.batch) && is_proven(plain, (overlay, env), offer, outcome) {
+                commit.awaits_check = false;
+                commit.flush();
+            } else {
+                commit.spent = None;
+            }
+        }
         let (spent, written, has_clashed) = (commit.spent, commit.written.take(), commit.has_clashed);
         drop(commit);
         let passes = plan.pass.take().is_some();
@@ -252,6 +267,9 @@ impl<F: FnOnce()> Turn for Commit<'_, F> {
     }
 
     fn flush(&mut self) -> bool {
+        if self.awaits_check {
+            return false;
+        }
         let leg = self.write.take().filter(|leg| self.spent.is_some() && leg.take().is_some());
         let is_open = self.shared.is_open.read();
         let Some(leg) = leg.filter(|_| *is_open) else {

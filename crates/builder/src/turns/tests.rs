@@ -32,6 +32,7 @@ fn commit_behind_a_slow_write(meanwhile: impl FnOnce(&Turns)) -> (usize, U256) {
             offer,
             lent: None,
             pass: None,
+            plain: None,
             env: env.clone(),
             engine,
             manner: Manner::Ahead,
