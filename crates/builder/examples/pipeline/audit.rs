@@ -37,13 +37,11 @@ pub fn audit(params: &Params, genesis: &Genesis, frames: &[Seen], every: usize) 
     for (number, (frame, slot, seen)) in frames.iter().enumerate() {
         let parts: Vec<_> = frame.body.iter().map(|part| part.decode().unwrap()).collect();
         if number % every == 0 {
-            let mut outcome = serial.execute(&state, slot, &transactions(&parts), Limits::NONE);
-            // A reorg here revokes every transaction.
-            outcome
-                .batch
-                .transactions
-                .iter_mut()
-                .for_each(|included| included.revisions = slot.branch as u16);
+            let (transactions, revisions) = transactions(&parts);
+            let mut outcome = serial.execute(&state, slot, &transactions, Limits::NONE);
+            for (included, revisions) in outcome.batch.transactions.iter_mut().zip(revisions) {
+                included.revisions = revisions;
+            }
             audit.replayed += outcome.batch.transactions.len();
             let expected = outcome.batch.into_parts(frame.header.position.index);
             assert!(results(&expected).eq(results(&parts)), "frame {number} differs from serial execution");
@@ -59,16 +57,19 @@ pub fn audit(params: &Params, genesis: &Genesis, frames: &[Seen], every: usize) 
     audit
 }
 
-fn transactions(parts: &[Part]) -> Vec<Arc<Transaction>> {
+/// And how often each has been revoked, which no engine knows.
+fn transactions(parts: &[Part]) -> (Vec<Arc<Transaction>>, Vec<u16>) {
     let mut entries: Vec<_> = parts.iter().flat_map(|part| &part.entries).collect();
     entries.sort_unstable_by_key(|entry| entry.order());
     let decoded = entries.into_iter().filter_map(|entry| match &entry.kind {
-        EntryKind::Home { raw, .. } => {
-            Transaction::with_signer(raw.clone(), entry.context.signer, ChainIds::TEST).ok()
+        EntryKind::Home { raw, revisions, .. } => {
+            Transaction::with_signer(raw.clone(), entry.context.signer, ChainIds::TEST)
+                .ok()
+                .zip(Some(*revisions))
         }
         EntryKind::Guest => None,
     });
-    decoded.map(Arc::new).collect()
+    decoded.map(|(transaction, revisions)| (Arc::new(transaction), revisions)).unzip()
 }
 
 /// All but the keys read, which a slot lists only once.

@@ -200,7 +200,7 @@ impl OwedKeys {
     }
 
     /// Notes a key that a revoked transaction reads on the new branch.
-    pub(super) fn add_read(&mut self, key: &ChainKey, until: u64) {
+    pub fn add_read(&mut self, key: &ChainKey, until: u64) {
         // Every run looks that account up to pay it.
         if self.fees.is_some_and(|(recipient, _)| key.1 == recipient.account()) {
             return;

@@ -237,6 +237,29 @@ fn a_builder_suspects_what_its_predecessor_could_have_reached() {
 }
 
 #[test]
+fn a_fence_needs_no_trial_unless_some_builder_may_have_begun_part_of_the_redo() {
+    let suspects = |was_redoing: bool, holders: &[&str]| {
+        let mut bench = Bench::new();
+        bench.reorg(if was_redoing { 5 } else { 0 });
+        bench.handle(Input::Distrust(7));
+        let base = Arc::new(RecordHeader::genesis(&Params::default()));
+        bench.follow(Event::Start { open: base.child(0, 0), base });
+        let sources = vec![RedoSource::Abandoned { frame: B256::ZERO, skip: 0, count: 2 * RUN_AHEAD }];
+        let redo = Some(Redo { sources, after_invalid_record: true }.into());
+        let mut leases = (7..)
+            .zip(holders)
+            .map(|(epoch, name)| Lease { epoch, holder: (!name.is_empty()).then(|| name.to_string()) });
+        bench.follow(Event::CaughtUp { lease: leases.next().unwrap(), redo, redo_cursor: 0 });
+        leases.for_each(|lease| bench.follow(Event::Epoch(lease)));
+        bench.suspects()
+    };
+    assert_eq!(suspects(false, &["", "this"]), 0);
+    assert_eq!(suspects(true, &["", "this"]), RUN_AHEAD);
+    assert_eq!(suspects(false, &["", "other", "this"]), RUN_AHEAD);
+    assert_eq!(suspects(false, &["other", "this"]), RUN_AHEAD);
+}
+
+#[test]
 fn a_second_reorg_needs_no_trial_once_the_suspects_are_redone() {
     let mut bench = Bench { commits: true, ..Bench::new() };
     bench.reorg(2 * RUN_AHEAD);

@@ -45,6 +45,7 @@ struct Coverage {
     frames_abandoned: u32,
     redone_beside_others: u32,
     void_beside_others: u32,
+    passed_on_workers: u32,
     redone: judge::Redone,
 }
 
@@ -68,7 +69,7 @@ fn simulate(seed: u64, workers: usize) -> Log {
             // Faults come in bursts during a redo, which is otherwise too short to be hit.
             let odds = if log.is_redoing() { 100 } else { 700 };
             let victim = &mut processes[rng.random_range(0..BUILDERS.len())];
-            // Only the sequencer executes new frames in a redo, so workers need spells without one.
+            // New frames overlap each other only outside a redo, so workers need spells without one.
             let is_lull = workers > 0 && tick % 1_000 < 600;
             match rng.random_range(0..odds) {
                 _ if is_lull => {}
@@ -130,6 +131,7 @@ fn frames_that_run_ahead_give_the_same_outcomes() {
             ("frames out when their run ended", met(|run| run.frames_abandoned)),
             ("a redo's frames with others behind them", met(|run| run.redone_beside_others)),
             ("the same, come to nothing", met(|run| run.void_beside_others)),
+            ("new frames that passed a redo on a worker", met(|run| run.passed_on_workers)),
         ];
         println!("{counts:?}");
         assert!(counts.iter().all(|(_, count)| *count > 0), "{counts:?}");

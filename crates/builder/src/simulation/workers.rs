@@ -25,13 +25,14 @@ struct Job {
     task: Option<Box<Task>>,
     /// It was drafted before an earlier one of its run had committed.
     is_ahead: bool,
+    passes: bool,
     /// It waits for its turn until this is dropped.
     drafted: Option<(Sender<()>, JoinHandle<Option<Done>>)>,
 }
 
 impl Workers {
     pub fn give(&mut self, task: Box<Task>) {
-        self.jobs.push_back(Job { task: Some(task), is_ahead: false, drafted: None });
+        self.jobs.push_back(Job { passes: task.passes(), task: Some(task), is_ahead: false, drafted: None });
     }
 
     /// Its tasks still go on.
@@ -58,6 +59,7 @@ impl Workers {
             return None;
         }
         coverage.frames_drafted_ahead += u32::from(oldest.is_ahead && done.as_ref()?.frame.is_some());
+        coverage.passed_on_workers += u32::from(oldest.passes && done.as_ref()?.frame.is_some());
         match done.as_ref()?.returned {
             Some(Returned::Redone(..)) => coverage.redone_beside_others += u32::from(!self.jobs.is_empty()),
             Some(Returned::Void(_)) => coverage.void_beside_others += u32::from(!self.jobs.is_empty()),

@@ -79,8 +79,8 @@ impl Flights {
         self.strands.extend(
             offer.iter().flat_map(Offer::strands).map(|strand| (self.printer.hash_one(strand), turn)),
         );
-        let passes = plan.pass.is_some();
         let (task, encoded) = self.turns.task(plan);
+        let passes = task.passes();
         self.out.push_back(Flight {
             began: now,
             manner,

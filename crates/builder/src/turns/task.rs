@@ -110,6 +110,11 @@ struct Commit<'a, F> {
 }
 
 impl Task {
+    /// Whether its offer passes a redo.
+    pub fn passes(&self) -> bool {
+        self.plan.pass.is_some()
+    }
+
     /// `engine` is the one that this thread keeps. It calls `before_waiting` for its turn, and `report` before it encodes.
     pub fn run(
         self,

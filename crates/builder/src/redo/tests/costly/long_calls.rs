@@ -151,6 +151,29 @@ fn strangers_do_not_make_a_revoked_long_call_run_again() {
 }
 
 #[test]
+fn calls_that_were_heavy_before_run_within_their_frames_and_keep_their_times() {
+    let owed = Vec::from_iter((10..22).map(|user| (call(user, 0, SPINNER), 4_300_000)));
+    let mut batch = batch_of(&owed);
+    let took = Duration::from_millis(60);
+    batch.long_runs.extend((0..12).map(|rank| (rank, took)));
+    let first = redo(&owed[..1]);
+    batch.transactions.iter_mut().for_each(|it| {
+        it.executed = Executed { gas_used: first.results[0].gas_used, ..it.to_executed() }.into();
+    });
+    let grouped = flotilla_protocol::Grouped::new(batch, 0);
+    let frame = linked(grouped.chains().iter().map(|chain| grouped.encode(chain)).collect());
+
+    let mut bench = Bench { commits: true, state, ..Bench::with(Executor::counting) };
+    bench.take_over();
+    bench.abandon(&[frame]);
+    bench.load_all();
+    assert!(bench.finish(&owed).into_iter().eq(0..12));
+    let entries = bench.frames.iter().flat_map(|it| crate::digest::signed(it)).flat_map(|it| it.transactions);
+    // One that ran aside would have a time of its own.
+    assert_eq!(Vec::from_iter(entries.map(|entry| entry.took)), [took; 12]);
+}
+
+#[test]
 fn a_checked_redo_gives_the_time_of_every_long_call() {
     let times = times_in_redo(Bench { after_invalid_record: true, ..Bench::with(Executor::checking) }, 0);
     assert!(times.len() == 2 && !times.contains(&Duration::ZERO), "{times:?}");
