@@ -671,7 +671,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [U4: payments went on for hours after the portal was paused (fixed in part)](U4-payments-went-on-in-a-pause.md)
 - [V3: viem called a repeated payment's nonce too low](V3-repeat-called-a-low-nonce.md)
 - [N1670: a farewell can outlive a start, and then vouches for a snapshot](N1670-farewell-outlives-a-start.md)
-- [N1604: a new call passes a redo, and reads a value that a remaining transaction overwrites (open)](N1604-call-passes-the-redo.md)
+- [N1604: a new call passed a redo, and read a value that a remaining transaction overwrote](N1604-call-passes-the-redo.md)
+- [N1501: a redo's overlapping frames deposed a healthy builder](N1501-redo-deposes-the-builder.md)
+- [N1583: a redo of heavy calls took two to three times as long as their slots had](N1583-heavy-redo.md)
 - [N1620, N1628: Foundry takes a receipt for a sealed block (open)](N1620-foundry-meets-an-open-block.md)
 - [N1627: web3.py throws at every event of `flotilla_executedReceipts` (open)](N1627-web3py-cannot-read-the-receipt-feed.md)
 - [N1629: a follower that knows it is behind gives address lists and the fee as current (open)](N1629-stale-follower-lists-as-current.md)

@@ -30,6 +30,8 @@ pub struct OwedKeys {
     inherited: Usage,
     /// That slot, and their weight.
     pub inherited_weight: (Slot, u64),
+    /// What they wrote, by fingerprint.
+    pub inherited_writes: Vec<u64>,
     /// Who is owed fees, and until when.
     fees: Option<(FeeRecipient, u64)>,
     competing_until: u64,
@@ -165,6 +167,7 @@ impl Gathering {
             frames: take(&mut self.frames.lock()),
             inherited: Usage::default(),
             inherited_weight: (0, 0),
+            inherited_writes: Vec::new(),
             fees: self.fees,
             competing_until: self.competing_until,
         }
@@ -242,6 +245,8 @@ impl OwedKeys {
         let codes = HashSet::from_iter(frames.iter().flat_map(|frame| frame.codes.iter().copied()));
         let used = frames.iter().fold(Reserve::default(), |sum, frame| sum + frame.used);
         self.inherited_weight = Survey::weigh(frames);
+        let parts = frames.iter().flat_map(|frame| &frame.parts);
+        self.inherited_writes = parts.flat_map(|part| &part.writes).copied().collect();
         // The log gives a budget their gas and bytes.
         let used = Reserve { listings: used.listings, keys: used.keys, ..Reserve::default() };
         self.inherited = Usage { used, codes: codes.into_iter().collect() };

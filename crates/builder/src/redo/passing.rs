@@ -3,7 +3,7 @@
 //! One passes only if it reads no key that an owed slot wrote, and writes none that an owed slot read or wrote. A key
 //! that it may not have is withheld, so the engine leaves it out as if that key were cold.
 
-use super::OwedKeys;
+use super::{Halfway, OwedKeys, RedoQueue};
 use flotilla_engine::{LeftOut, Limits, Outcome};
 use flotilla_protocol::{Chain, Key, StateReader, Value};
 use flotilla_view::{ChainKey, View};
@@ -16,6 +16,7 @@ pub struct Passing<'a> {
     pub view: &'a View,
     /// With the first place that is owed. `None` if there is no redo.
     redo: Option<(&'a OwedKeys, u64)>,
+    halfway: Option<&'a Halfway>,
     withheld: Withheld<'a>,
 }
 
@@ -28,7 +29,7 @@ enum Withheld<'a> {
 }
 
 /// The same rule for a frame that a worker executes among the redo's own. Those may take the redo past its cursor, which
-/// only makes it stricter than it need be.
+/// only makes it stricter than it need be. They must not leave it [`Halfway`].
 pub struct Pass {
     pub owed: Arc<OwedKeys>,
     pub cursor: u64,
@@ -59,8 +60,9 @@ impl OwedKeys {
 }
 
 impl<'a> Passing<'a> {
-    pub fn new(view: &'a View, redo: Option<(&'a OwedKeys, u64)>) -> Self {
-        Self { view, redo, withheld: Withheld::None }
+    pub fn new(view: &'a View, redo: Option<(&'a OwedKeys, &'a RedoQueue)>) -> Self {
+        let (redo, halfway) = redo.map(|(owed, queue)| ((owed, queue.cursor()), &queue.halfway)).unzip();
+        Self { view, redo, halfway, withheld: Withheld::None }
     }
 
     /// Gives an outcome that conflicts with nothing owed. Only running shows what a transaction writes, so a batch that
@@ -106,6 +108,7 @@ impl<'a> Passing<'a> {
         match self.withheld {
             Withheld::All => owed.until(&key).used > cursor,
             Withheld::These(keys) if keys.contains(&key) => true,
+            _ if self.halfway.is_some_and(|it| it.has_written(&key)) => owed.until(&key).used > cursor,
             Withheld::These(_) | Withheld::None => owed.bars_read(&key, cursor),
         }
     }

@@ -4,7 +4,7 @@
 //! While all goes well, it [lends](Lent) the next few frames' to workers instead.
 
 use super::{
-    Chunk, Lent, OwedKeys, RedoStart, Returned,
+    Chunk, Halfway, Lent, OwedKeys, RedoStart, Returned,
     chunk::{Item, allowances},
     cost::TimeBudget,
     probation::{Probation, Verdict},
@@ -62,6 +62,7 @@ pub struct RedoQueue {
     /// The first place of each loan that is out, and the items of earlier ones that came to nothing.
     loans: VecDeque<u64>,
     unused: Vec<Item>,
+    pub halfway: Halfway,
     attempts_to_lend: u8,
     /// The most transactions in the next offer.
     offer_size: usize,
@@ -114,6 +115,7 @@ impl RedoQueue {
             items: VecDeque::new(),
             loans: VecDeque::new(),
             unused: Vec::new(),
+            halfway: Halfway::new(start),
             attempts_to_lend: 0,
             offer_size: FRAME_TRANSACTIONS,
             budget: TimeBudget::new(budget, now),
@@ -125,9 +127,19 @@ impl RedoQueue {
 
     /// The first place that is still owed, whether or not the log has committed those before it.
     pub fn cursor(&self) -> u64 {
-        let unloaded = if self.unloaded > 0 { self.loaded_to } else { self.total };
         let out = self.unused.first().map(|first| first.place).or(self.loans.front().copied());
-        out.or(self.items.front().map(|next| next.place)).unwrap_or(unloaded)
+        out.unwrap_or_else(|| self.place_after(0))
+    }
+
+    /// The first place after the loans that are out, and so many more items.
+    fn place_after(&self, count: usize) -> u64 {
+        let unloaded = if self.unloaded > 0 { self.loaded_to } else { self.total };
+        self.items.get(count).map_or(unloaded, |next| next.place)
+    }
+
+    /// Whether the loans that are out leave it [`Halfway`].
+    pub fn ends_halfway(&self) -> bool {
+        !self.halfway.is_boundary(self.place_after(0))
     }
 
     pub fn left(&self) -> u64 {
@@ -221,24 +233,28 @@ impl RedoQueue {
         };
         let next = self.items.iter().take(loan_size()).take_while(has_time);
         let count = fitting(next.take_while(|item| item.place < end && is_plain(item)));
+        // New transactions can follow a loan at once only if that does not end halfway.
+        let boundary = self.halfway.boundary_at(self.place_after(count));
+        let whole = self.items.partition_point(|item| item.place < boundary);
         self.loans.push_back(self.items[0].place);
-        Lent(self.items.drain(..count).collect())
+        let items = self.items.drain(..if whole > 0 { whole } else { count }).collect();
+        Lent { items, ends_halfway: self.ends_halfway() }
     }
 
     /// For the oldest loan. Gives how many places its frame deals with.
     pub fn take_back(&mut self, returned: Returned) -> usize {
         self.loans.pop_front().expect("each loan comes back once");
         match returned {
-            Returned::Redone(places, charges) => {
+            Returned::Redone(places, charges, writes) => {
                 assert!(self.unused.is_empty(), "nothing passes what is owed");
                 self.budget.pay(charges);
                 if !charges.is_zero() {
                     self.attempts_to_lend = CLEAN_ATTEMPTS;
                 }
-                self.issued_to = self.cursor();
+                self.issue(writes);
                 places
             }
-            Returned::Void(Lent(items)) => {
+            Returned::Void(Lent { items, .. }) => {
                 self.attempts_to_lend = CLEAN_ATTEMPTS;
                 self.unused.extend(items);
                 if self.loans.is_empty() {
@@ -282,10 +298,16 @@ impl RedoQueue {
             progress.garbage.extend(offer);
         }
         if progress.places > 0 {
-            self.issued_to = self.cursor();
+            self.issue(Halfway::writes_of(&progress.batch));
             self.probation.note_frame(&progress.batch, executes, self.issued_to);
         }
         progress
+    }
+
+    /// Notes a frame that has brought it to its cursor.
+    fn issue(&mut self, writes: impl IntoIterator<Item = u64>) {
+        self.halfway.advance(self.issued_to..self.cursor(), writes);
+        self.issued_to = self.cursor();
     }
 
     /// The items that can be executed together, after the first `skip`.

@@ -142,7 +142,8 @@ impl Term {
     }
 
     pub fn owed_keys_loaded(&mut self, head: &Head, mut owed: OwedKeys) {
-        if let Some(redo) = &self.run.redo {
+        if let Some(redo) = &mut self.run.redo {
+            redo.queue.halfway.inherit(std::mem::take(&mut owed.inherited_writes));
             owed.measure_code(&head.view);
             self.run.budget.inherit(owed.inherited_weight);
             self.pool.owe(owed, redo.queue.cursor());
@@ -151,9 +152,8 @@ impl Term {
 
     /// The state as new transactions may see it.
     pub(super) fn passing<'a>(&'a self, view: &'a View) -> Passing<'a> {
-        let owed =
-            |redo: &Redoing| (&**self.pool.owed().expect("nothing passes until then"), redo.queue.cursor());
-        Passing::new(view, self.run.redo.as_ref().map(owed))
+        let owed = || &**self.pool.owed().expect("nothing passes until then");
+        Passing::new(view, self.run.redo.as_ref().map(|redo| (owed(), &redo.queue)))
     }
 
     /// Whether a worker can take a frame of new transactions, among the redo's own.
@@ -161,6 +161,7 @@ impl Term {
         self.run.redo.as_ref().zip(self.run.env.as_ref()).is_some_and(|(redo, env)| {
             !redo.has_clashed
                 && redo.queue.is_calm()
+                && !redo.queue.ends_halfway()
                 && self.manner(head) == Manner::Ahead
                 && self.is_recent(head, env, now)
         })
@@ -182,7 +183,7 @@ impl Term {
     ) -> Outcome {
         let redo = self.run.redo.as_ref().expect("any other stale slot is sealed");
         self.pool.redo_slot_ends_at(redo.slot_end());
-        let passing = Passing::new(view, self.pool.owed().map(|owed| (&**owed, redo.queue.cursor())));
+        let passing = Passing::new(view, self.pool.owed().map(|owed| (&**owed, &redo.queue)));
         passing.execute(|state| executor.for_stale_slots.execute(state, env, offer, limits))
     }
 

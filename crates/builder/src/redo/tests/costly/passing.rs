@@ -87,6 +87,29 @@ fn a_successor_knows_of_reads_that_only_a_redone_frame_lists() {
     assert_eq!(bench.executed[1..], [stranger.hash]);
 }
 
+#[test]
+fn nothing_reads_what_one_call_of_a_frame_has_set_and_a_later_one_will_clear() {
+    let (set, stuck) = (sign_call(0, 0, ORACLE, bytes!("01")), sign(2, 0, address(2), 1));
+    let mut batch = batch_of(&[(set.clone(), 44_000), (stuck, 21_000)]);
+    let reads = [Key::Account(ORACLE), Key::Storage(ORACLE, U256::ZERO)];
+    batch.changes.get_mut(&set.home).unwrap().reads.extend(reads);
+    let frames = [encode(batch)];
+    for takes_over in [false, true] {
+        let mut bench = Bench { unreadable: Some(Key::Account(address(2))), ..idle() };
+        bench.abandon(&frames);
+        bench.load_all();
+        bench.run_for(0.3);
+        if takes_over {
+            bench.take_over();
+            bench.read_owed_keys();
+        }
+        let (read, stranger) = (sign(6, 0, ORACLE, 0), sign(8, 0, address(10), 1));
+        bench.submit([&read, &stranger]);
+        bench.run_for(0.3);
+        assert_eq!(bench.executed, [set.hash, stranger.hash]);
+    }
+}
+
 /// A restore makes such a redo of what follows a lost frame.
 #[test]
 fn nothing_passes_competing_transactions_that_follow_an_abandoned_frame() {
