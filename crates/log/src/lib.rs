@@ -18,6 +18,7 @@ pub mod time;
 
 mod bookmark;
 mod members;
+mod reed_solomon;
 mod witnesses;
 
 pub use body::MAX_FRAME_BYTES;

@@ -1,9 +1,11 @@
 //! A [body](crate::body) cut into Reed-Solomon shares, any majority of which make it again. No I/O.
 
-use crate::body::{Body, MAX_FRAME_BYTES};
+use crate::{
+    body::{Body, MAX_FRAME_BYTES},
+    reed_solomon::interpolate,
+};
 use bytes::Bytes;
 use flotilla_protocol::FrameHash;
-use reed_solomon_erasure::galois_8::ReedSolomon;
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{HashMap, VecDeque},
@@ -59,10 +61,14 @@ impl Share {
                 short => [&packed[start..end], &vec![0; short]].concat().into(),
             }
         };
-        let (slices, mut parity) =
-            (Vec::from_iter((0..needed).map(slice)), vec![vec![0; size]; nodes - needed]);
-        shape.code().encode_sep(&slices, &mut parity).expect("the shares are of one size");
-        let all = slices.into_iter().chain(parity.into_iter().map(Bytes::from));
+        let slices = Vec::from_iter((0..needed).map(slice));
+        let known = Vec::from_iter((0..).zip(slices.iter().map(|slice| &slice[..])));
+        let parity = (needed as u8..shape.count).map(|place| {
+            let mut bytes = Vec::new();
+            interpolate(&known, place, &mut bytes);
+            bytes.into()
+        });
+        let all = slices.iter().cloned().chain(parity);
         (0..).zip(all).map(|(place, bytes)| Self { place, bytes, ..shape }).collect()
     }
 
@@ -73,10 +79,6 @@ impl Share {
 
     fn size(&self) -> usize {
         (self.length as usize).div_ceil(self.needed())
-    }
-
-    fn code(&self) -> ReedSolomon {
-        ReedSolomon::new(self.needed(), usize::from(self.count) - self.needed()).expect("a checked count")
     }
 
     fn is_well_formed(&self) -> bool {
@@ -103,17 +105,14 @@ impl Enough {
 
     fn decode(&self) -> Bytes {
         let shape = &self.0[0];
-        let (needed, size) = (shape.needed(), shape.size());
-        let [mut body, mut parity] =
-            [needed, usize::from(shape.count) - needed].map(|count| vec![0; count * size]);
-        let mut places =
-            Vec::from_iter(body.chunks_mut(size).chain(parity.chunks_mut(size)).map(|it| (it, false)));
-        for share in &self.0 {
-            let (place, is_filled) = &mut places[usize::from(share.place)];
-            place.copy_from_slice(&share.bytes);
-            *is_filled = true;
+        let known = Vec::from_iter(self.0.iter().map(|share| (share.place, &share.bytes[..])));
+        let mut body = Vec::with_capacity(shape.needed() * shape.size());
+        for place in 0..shape.needed() as u8 {
+            match known.iter().find(|(own, _)| *own == place) {
+                Some((_, bytes)) => body.extend_from_slice(bytes),
+                None => interpolate(&known, place, &mut body),
+            }
         }
-        shape.code().reconstruct_data(&mut places).expect("there are enough shares, of one size");
         body.truncate(shape.length as usize);
         body.into()
     }
