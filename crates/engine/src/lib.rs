@@ -24,7 +24,6 @@ mod options;
 mod outcome;
 mod parallel;
 mod plain;
-mod prefetch;
 mod program;
 mod read_ahead;
 mod roll;
@@ -49,7 +48,7 @@ pub use turn::{Committed, Turn, Writes};
 
 use alloy_primitives::{TxHash, map::B256Map};
 use flotilla_machine::{Env, Machine};
-use flotilla_protocol::{Chain, Key, Params, SlotEnv, StateReader, Transaction};
+use flotilla_protocol::{Chain, Key, Params, SlotEnv, StateReader, Transaction, prefetch};
 use parallel::{Parallel, Shared, target};
 use plain::{Plain, Stopped};
 use std::{io, sync::Arc, time::Duration};

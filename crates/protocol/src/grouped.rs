@@ -1,10 +1,12 @@
 //! Encodes a batch's parts without first copying its results into them.
 
 use crate::{
-    Batch, Chain, ChainSet, Changes, EncodedPart, MAX_CHAINS, PartInfo, ReceiptDigest,
+    Batch, Chain, ChainSet, Changes, EncodedPart, Included, MAX_CHAINS, PartInfo, ReceiptDigest,
     packing::{EntrySource, PartSource},
+    prefetch::prefetch,
+    receipt::Details,
 };
-use std::hint::black_box;
+use alloy_consensus::Transaction as _;
 
 /// A batch, and which of its transactions each chain saw. Its parts decode to what [`Batch::into_parts`] gives.
 pub struct Grouped {
@@ -70,13 +72,34 @@ impl Grouped {
             let (took, charge) = (long_runs.get(&rank).copied(), charge.filter(|_| rank == 0));
             EntrySource::seen(chain, (rank, &transactions[rank as usize]), took, charge)
         });
-        // Other cores wrote the signed bytes, and in a tight loop the waits for them overlap.
-        let signed = entries.clone().filter_map(|entry| entry.home).map(|home| home.raw);
-        black_box(signed.flat_map(|raw| raw.iter().step_by(64)).fold(0, |sum, byte| sum ^ byte));
         let dropped =
             &Vec::from_iter(dropped.iter().filter(|(home, _)| *home == chain).map(|(_, hash)| *hash));
         let unchanged = Changes::default();
         let changes = changes.get(&chain).unwrap_or(&unchanged);
+        self.prefetch(chain, changes);
         PartSource { chain, frame: self.frame, changes, entries, dropped }.encode(digests)
+    }
+
+    /// Other cores wrote all that a part is made from. Each pass asks for what the next reads, so that the waits overlap.
+    fn prefetch(&self, chain: Chain, changes: &Changes) {
+        let entries = || self.ranks(chain).iter().map(|rank| &self.batch.transactions[*rank as usize]);
+        entries().for_each(prefetch);
+        for Included { transaction, executed, .. } in entries() {
+            prefetch(&**transaction);
+            if let Details::Row(sheet, _) = &executed.details {
+                prefetch(&**sheet);
+            }
+        }
+        for Included { transaction, executed, .. } in entries() {
+            if chain == transaction.home {
+                prefetch(&transaction.raw[..]);
+            }
+            if let Details::Row(sheet, number) = &executed.details {
+                prefetch(&transaction.envelope.input()[..]);
+                sheet.prefetch(*number);
+            }
+        }
+        prefetch(&changes.reads[..]);
+        prefetch(&changes.writes[..]);
     }
 }

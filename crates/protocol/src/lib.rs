@@ -9,6 +9,7 @@ pub mod cluster;
 pub mod codec;
 pub mod genesis;
 pub mod meter;
+pub mod prefetch;
 pub mod rpc;
 pub mod weight;
 

@@ -27,6 +27,8 @@ pub(crate) enum Details {
 
 /// Several transactions' outputs, logs and calls, in a form that only its maker knows. `scratch` is for its own use.
 pub trait Sheet: Send + Sync {
+    /// Says that the row with this number is about to be read.
+    fn prefetch(&self, number: u32);
     /// What a record keeps of it.
     fn output<'s>(&self, row: Row, scratch: &'s mut Vec<u8>) -> &'s [u8];
     /// Those on these chains, in the order emitted.

@@ -1,7 +1,7 @@
 //! A path's receipt, apart from the few words that vary. With those it gives logs and calls to be packed, and builds none.
 
 use super::{CallShape, Code, Effects, Field, Program, Reg, Template, Words};
-use crate::facts::Facts;
+use crate::{facts::Facts, prefetch::prefetch};
 use alloy_primitives::{B256, Bytes, U256};
 use flotilla_protocol::{
     CallView, Chain, ChainIds, ChainSet, KEPT_OUTPUT_BYTES, LogView, Receipt, Row, Rules, Sheet,
@@ -144,6 +144,12 @@ impl Stencilled {
 }
 
 impl Sheet for Stencilled {
+    fn prefetch(&self, number: u32) {
+        let start =
+            |number: u32| self.rows.get(number as usize).map_or(self.words.len(), |row| row.1 as usize);
+        prefetch(&self.words[start(number)..start(number + 1)]);
+    }
+
     fn output<'s>(&self, row: Row, scratch: &'s mut Vec<u8>) -> &'s [u8] {
         let (effects, regs) = self.row(row.number);
         scratch.clear();

@@ -4,8 +4,13 @@ pub const CACHE_LINE: usize = 64;
 
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let (start, bytes) = (std::ptr::from_ref(value).cast::<i8>(), size_of_val(value));
-    (0..bytes).step_by(CACHE_LINE).for_each(|offset| line(start.wrapping_add(offset)));
+    let start = std::ptr::from_ref(value).cast::<i8>();
+    let (mut next, end) =
+        (start.map_addr(|at| at & !(CACHE_LINE - 1)), start.wrapping_add(size_of_val(value)));
+    while next < end {
+        line(next);
+        next = next.wrapping_add(CACHE_LINE);
+    }
 }
 
 #[cfg(target_arch = "x86_64")]
