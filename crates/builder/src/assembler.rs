@@ -9,13 +9,29 @@ use crate::{
     redo::Keepsake,
     stage::Stage,
 };
+use flotilla_engine::Engine;
+use flotilla_probe::threshold;
 use flotilla_protocol::{
-    Batch, Chain, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Origins, Part, PartInfo,
+    Batch, Chain, ChainSet, EncodedPart, Epoch, Frame, FrameHeader, Grouped, Key, Origins, Part, PartInfo,
     ReceiptDigest, Tip, Transaction,
 };
 use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
 use smallvec::SmallVec;
-use std::sync::Arc;
+use std::{
+    cmp::Reverse,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+/// A helper is woken to encode for so many of a frame's transactions.
+const WORTH_HELPER: usize = 80;
+/// More would seldom help, since one thread encodes the busiest chain's part.
+const MOST_HELPERS: usize = 3;
+/// Keeping so many transactions takes as long as encoding an entry.
+const KEPT_PER_ENTRY: usize = 6;
 
 /// Numbers a slot's frames, and lists each key that is read only once in each [run](flotilla_protocol::Changes::ends_run).
 pub struct Lister {
@@ -39,6 +55,20 @@ pub struct Encoded {
     pub digests: Vec<ReceiptDigest>,
     /// `None` if the parts say something other than their batch.
     pub keepsake: Option<Box<Keepsake>>,
+}
+
+/// A frame that threads are encoding together.
+struct Encoding<'a> {
+    grouped: &'a Grouped,
+    /// The longest first.
+    jobs: Vec<Job>,
+    next: AtomicUsize,
+    done: Mutex<Encoded>,
+}
+
+enum Job {
+    Part(Chain),
+    Keepsake(ChainSet),
 }
 
 /// Chains frames and seals to the tip.
@@ -102,24 +132,55 @@ impl Lister {
 }
 
 impl Draft {
-    /// It frees the batch only after `done`, so that the frame does not wait for that.
-    pub fn encode<T>(self, faults: &Faults, done: impl FnOnce(Encoded) -> T) -> T {
-        let mut encoded = Encoded::default();
+    /// The engine's helpers take some of the parts, if it is given. It frees the batch only after `done`, so that the frame
+    /// does not wait for that.
+    pub fn encode<T>(self, faults: &Faults, engine: Option<&Engine>, done: impl FnOnce(Encoded) -> T) -> T {
         if faults.would_corrupt() {
             let mut parts = self.batch.into_parts(self.frame);
             faults.corrupt(&mut parts);
-            encoded.body.extend(parts.iter().map(Part::encode));
-            return done(encoded);
+            return done(Encoded { body: parts.iter().map(Part::encode).collect(), ..Encoded::default() });
         }
-        let _grouped = Stage::Encoding.time(|| {
+        let (_grouped, encoded) = Stage::Encoding.time(|| {
+            let helpers = (self.batch.transactions.len() / threshold(WORTH_HELPER).max(1)).min(MOST_HELPERS);
             let grouped = Grouped::new(self.batch, self.frame);
-            for chain in grouped.chains().iter() {
-                encoded.body.push(grouped.encode_with(chain, Some(&mut encoded.digests)));
+            let encoding = Encoding::new(&grouped);
+            match engine {
+                Some(engine) => engine.share_out(helpers, &|| encoding.work()),
+                None => encoding.work(),
             }
-            encoded.keepsake = Some(Keepsake::of_batch(grouped.batch(), grouped.chains()).into());
-            grouped
+            let encoded = encoding.done.into_inner();
+            (grouped, encoded)
         });
         done(encoded)
+    }
+}
+
+impl<'a> Encoding<'a> {
+    fn new(grouped: &'a Grouped) -> Self {
+        let chains = grouped.chains();
+        let mut jobs = Vec::from_iter(chains.iter().map(Job::Part).chain([Job::Keepsake(chains)]));
+        jobs.sort_by_cached_key(|job| match job {
+            Job::Part(chain) => Reverse(grouped.entries(*chain)),
+            Job::Keepsake(_) => Reverse(grouped.batch().transactions.len() / KEPT_PER_ENTRY),
+        });
+        Self { grouped, jobs, next: AtomicUsize::new(0), done: Mutex::default() }
+    }
+
+    /// Does jobs until none is left to begin.
+    fn work(&self) {
+        let Encoded { mut body, mut digests, mut keepsake } = Encoded::default();
+        while let Some(job) = self.jobs.get(self.next.fetch_add(1, Relaxed)) {
+            match *job {
+                Job::Part(chain) => body.push(self.grouped.encode_with(chain, Some(&mut digests))),
+                Job::Keepsake(chains) => {
+                    keepsake = Some(Keepsake::of_batch(self.grouped.batch(), chains).into())
+                }
+            }
+        }
+        let done = &mut *self.done.lock();
+        done.body.append(&mut body);
+        done.digests.append(&mut digests);
+        done.keepsake = done.keepsake.take().or(keepsake);
     }
 }
 
@@ -147,5 +208,44 @@ mod lister_tests {
         let draft =
             |()| lister.draft(Batch { changes: [(chain, changes.clone())].into(), ..Batch::default() });
         assert_eq!([(); 4].map(draft).map(|draft| draft.batch.changes[&chain].reads.len()), [1, 0, 1, 0]);
+    }
+}
+
+#[cfg(test)]
+mod encoding_tests {
+    use super::*;
+    use crate::testing::{address, home, sign};
+    use alloy_primitives::U256;
+    use flotilla_engine::{Limits, Options};
+    use flotilla_machine::MemoryState;
+    use flotilla_protocol::{Account, Changes, Params, RecordHeader, Value};
+
+    #[test]
+    fn a_frame_is_the_same_however_many_threads_encode_it() {
+        let (params, mut state) = (Params::default(), MemoryState::default());
+        let rich = Value::account(Account { balance: U256::from(u128::MAX), ..Account::default() });
+        (0..40).for_each(|user| state.set(home(user), Key::Account(address(user)), rich.clone()));
+        let offer = Vec::from_iter((0..400).map(|nth| sign((nth % 40) as u8, nth / 40, address(200), 1)));
+        let env = RecordHeader::genesis(&params).child(0, 0);
+        let mut engine = Engine::parallel(params.clone(), Options::new(4.try_into().unwrap())).unwrap();
+        let mut batch = engine.execute(&state, &env, &offer, Limits::NONE).batch;
+        for chain in params.all_chains().iter() {
+            let reads = (0..200).map(|byte| Key::Code([byte; 32].into())).collect();
+            batch.changes.entry(chain).or_insert(Changes { reads, writes: Vec::new() });
+        }
+        assert_eq!(batch.transactions.len(), offer.len());
+
+        let encode = |engine| {
+            let draft = Draft { batch: batch.clone(), frame: 0 };
+            let Encoded { body, digests, keepsake } = draft.encode(&Faults::default(), engine, |it| it);
+            assert!(keepsake.is_some() && digests.len() == offer.len());
+            let mut origins = Origins::default();
+            (0..offer.len()).for_each(|rank| origins.push(rank as u64 % 3, &[]));
+            origins.add_digests(&digests);
+            (Linker { epoch: 1, tip: Tip::open(env.clone(), params.chains) }.frame(body, 0), origins)
+        };
+        let alone = encode(None);
+        assert_eq!(alone.0.body.len(), params.all_chains().len());
+        (0..20).for_each(|_| assert!(encode(Some(&engine)) == alone));
     }
 }

@@ -188,7 +188,7 @@ impl Runner {
             Packing::Due(draft) => {
                 let ((done, encoded), faults) = (oneshot::channel(), self.faults.clone());
                 tokio::spawn(
-                    self.alarm.guard(offload(move || draft.encode(&faults, |it| _ = done.send(it)))),
+                    self.alarm.guard(offload(move || draft.encode(&faults, None, |it| _ = done.send(it)))),
                 );
                 encoded
             }

@@ -141,7 +141,7 @@ impl crate::effect::Packing {
     /// Any worker must have finished.
     pub fn body(self) -> crate::assembler::Body {
         match self {
-            Self::Due(draft) => draft.encode(&Default::default(), |encoded| encoded.body),
+            Self::Due(draft) => draft.encode(&Default::default(), None, |encoded| encoded.body),
             Self::Begun(mut encoded) => encoded.try_recv().unwrap().body,
         }
     }

@@ -265,6 +265,16 @@ impl Engine {
         }
     }
 
+    /// Runs `work` on the calling thread, and on up to so many `helpers` if they are free before that run ends. So the runs
+    /// must share one list of jobs. It returns once all have ended.
+    pub fn share_out(&self, helpers: usize, work: &(dyn Fn() + Sync)) {
+        let Some(shared) = self.shared() else { return work() };
+        shared.pool.scope(&|_| work(), |recruit| {
+            (0..helpers.min(shared.helpers.len())).for_each(|_| recruit());
+            work();
+        });
+    }
+
     /// Waits for the traces and long transactions that earlier calls started. Only timing depends on it.
     pub fn wait_for_background(&mut self) {
         if let Kind::Parallel(parallel) = &mut self.kind {

@@ -199,7 +199,9 @@ impl Task {
             needs_helpers: engine.needs_helpers(),
         });
         if let Some(draft) = draft {
-            draft.encode(faults, |encoded| _ = encoder.send(encoded));
+            draft.encode(faults, (plan.manner == Manner::Alone).then_some(engine), |encoded| {
+                _ = encoder.send(encoded)
+            });
         }
     }
 }
