@@ -9,22 +9,19 @@ use flotilla_protocol::{
     Epoch, Lease,
     rpc::builder::{Down, Open, PULSE_INTERVAL, Pressure, Refused, Up},
 };
-use futures::{StreamExt, future::OptionFuture, stream, stream::FuturesUnordered};
+use futures::{StreamExt, stream, stream::FuturesUnordered};
 use std::{
     convert::Infallible,
     future::pending,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
-use tokio::time::sleep_until;
 
 const BATCH_BYTES: usize = 64 << 10;
 /// A builder that has been silent for this long is sent only so many more batches. If it has failed, all that it was sent
 /// needs a trial. If only the link has, a quiet gateway's sends outlast that.
 const SILENCE: Duration = PULSE_INTERVAL.saturating_mul(3);
 const BATCHES_IN_SILENCE: usize = 8;
-/// Sends [gather](super::pending::Pending::is_gathering) for at most this long after the last batch.
-const LONGEST_GAP: Duration = Duration::from_millis(2);
 const LOOKUPS_AT_ONCE: usize = 256;
 
 /// What a builder has said.
@@ -34,7 +31,6 @@ struct Heard {
     at: Option<Instant>,
     /// How many more batches may go if it has fallen silent. None goes before it has shown that it is there.
     spare_batches: usize,
-    last_batch: Option<Instant>,
     clock: BuilderClock,
     pressure: Option<Pressure>,
 }
@@ -62,6 +58,7 @@ impl Sender {
         }
     }
 
+    /// A send leaves as soon as it is queued. A batch is only what was queued while this task was busy or had no credit.
     async fn talk_to(&self, builder: &Peer, epoch: Epoch) -> Infallible {
         let mut stream = builder.stream(&Open { epoch, session: self.session() });
         let suspects = self.pending().forwarded().into_iter().map(|(_, hash)| hash).collect();
@@ -71,13 +68,12 @@ impl Sender {
 
         let (mut heard, mut refusals) = (Heard::default(), FuturesUnordered::new());
         loop {
-            let due = self.submit(&mut stream, epoch, &mut heard);
+            self.submit(&mut stream, epoch, &mut heard);
             let first = tokio::select! {
                 biased;
                 signal = stream.signal() => signal,
                 Some(()) = refusals.next() => continue,
                 () = self.queued.notified(), if heard.spare_batches > 0 && stream.has_room() => continue,
-                Some(()) = OptionFuture::from(due.map(|due| sleep_until(due.into()))) => continue,
             };
             let first = match first {
                 Signal::Message(message) => message,
@@ -107,20 +103,9 @@ impl Sender {
         }
     }
 
-    /// If it leaves sends to gather, it says until when.
-    fn submit(
-        &self,
-        stream: &mut OrderedStream<Up, Down>,
-        epoch: Epoch,
-        heard: &mut Heard,
-    ) -> Option<Instant> {
+    fn submit(&self, stream: &mut OrderedStream<Up, Down>, epoch: Epoch, heard: &mut Heard) {
         let now = Instant::now();
         let is_silent = heard.at.is_none_or(|at| now >= at + SILENCE);
-        // A silent builder's few batches stay small.
-        let due = heard.last_batch.map(|at| at + LONGEST_GAP).filter(|due| now < *due && !is_silent);
-        if due.is_some() && self.pending().is_gathering() {
-            return due;
-        }
         while stream.has_room() && heard.spare_batches > 0 {
             let transactions = self.pending().take_batch(epoch, BATCH_BYTES, now);
             let bytes = transactions.iter().map(|it| it.raw.len()).sum::<usize>();
@@ -128,13 +113,11 @@ impl Sender {
                 metrics::counter!("flotilla_gateway_forwarded_total").increment(transactions.len() as u64);
                 stream.send(&Up::Batch { counted_at: heard.clock.at(now), transactions });
                 heard.spare_batches -= usize::from(is_silent);
-                heard.last_batch = Some(now);
             }
             if bytes < BATCH_BYTES {
-                break;
+                return;
             }
         }
-        None
     }
 
     async fn pass_on(&self, epoch: Epoch, Refused { through, refusals }: Refused) {

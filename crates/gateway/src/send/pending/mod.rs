@@ -38,9 +38,6 @@ use std::{
 /// How many transactions that it has finished with a gateway [knows](Pending::may_have_executed) at least: 18 MiB.
 const KNOWN_TRANSACTIONS: usize = 900_000;
 const UNCLAIMED_TRANSACTIONS: usize = 28_000;
-/// A batch costs the builder's machine more than several sends do. So the pending sends go in about this many, and each
-/// waits for its batch at most such a share of its whole wait. See `journal/builder-packets.md`.
-const BATCHES_UNDER_WAY: usize = 32;
 
 /// A place in one sender's order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
@@ -267,11 +264,6 @@ impl Pending {
             authorizations.carried.iter().for_each(|nonce| self.by_authorization.insert(*nonce, *hash));
             waiting.authorizations = authorizations;
         }
-    }
-
-    /// Whether some sends are queued for the builder, but too few to be worth a batch.
-    pub fn is_gathering(&self) -> bool {
-        (1..self.len() / BATCHES_UNDER_WAY).contains(&self.outbox.len())
     }
 
     /// The next transactions for the builder of `epoch`. From now on they count as forwarded.

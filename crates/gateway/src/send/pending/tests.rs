@@ -57,21 +57,6 @@ fn forwarded(builders: u8) -> (Pending, Receiver<Outcome>) {
 }
 
 #[test]
-fn sends_gather_only_while_many_are_pending_and_in_proportion() {
-    let (mut pending, now) = (Pending::default(), Instant::now());
-    pending.reroute(1);
-    let (mut outcomes, mut sizes) = (Vec::new(), Vec::new());
-    for nonce in 0..160 {
-        outcomes.push(queue(&mut pending, nonce, now));
-        if !pending.is_gathering() {
-            sizes.push(pending.take_batch(1, usize::MAX, now).len());
-            assert!(!pending.is_gathering(), "nothing is left to wait");
-        }
-    }
-    assert_eq!(sizes, [[1; 63].as_slice(), &[2; 16], &[3; 10], &[4; 8]].concat());
-}
-
-#[test]
 fn the_only_builders_refusal_is_definite() {
     let (mut pending, mut outcome) = forwarded(1);
     pending.refused(1, hash(0), OVERLOADED);
