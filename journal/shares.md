@@ -11,7 +11,7 @@ A bare probe there gave 12 / 36 ms (p50 / p99) for that pattern, and 5.6 / 24 fo
 
 | Question | Chosen | Not chosen |
 |---|---|---|
-| The code | `reed-solomon-erasure`. A 39 KB body takes 55 µs to code and 100 to rebuild, and 1 MB takes 1.0 and 2.2 ms. | `reed-solomon-simd` codes six times as fast, but takes 550 µs to rebuild any body, 2.1 ms for 1 MB, and 46 ms for its tables at first use. Each voter and follower would pay that on every frame. |
+| The code | `reed-solomon-erasure`, [since replaced](builder-costs.md) by one that gives the same shares. A 39 KB body takes 55 µs to code and 100 to rebuild, and 1 MB takes 1.0 and 2.2 ms. | `reed-solomon-simd` codes six times as fast, but takes 550 µs to rebuild any body, 2.1 ms for 1 MB, and 46 ms for its tables at first use. Each voter and follower would pay that on every frame. |
 | The two syncs | The body's starts a hop before the entry comes, and the journal holds the entry back until it ends. The leader sends the entry on meanwhile. They still follow each other by as much as a sync outlasts a hop. | One file for both would mix records that are deleted by snapshot and by slot. Writing both at once needs a rule at recovery that drops entries, and a lost file of bodies would then undo commits. |
 | A follower lacks a body | It waits for shares or for news of the commit, and only then asks. So a slow voter gets no extra bytes while the others carry the log. The leader sends the body on its own connection. | Fetching at once would load the leader's link just when links are slow. Dialling the leader needs a connection that Raft does not. |
 | The leader lacks one of an old entry | Each append to the disk carries how far the log is known to be committed, and a restarted leader tells its followers. | Letting followers take any entry whose body the leader lacks, which was [N820](bugs/N820-damaged-body-waives-its-entry.md). |
