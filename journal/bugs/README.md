@@ -704,3 +704,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1853: two tests with time limits ran on shared cores](N1853-timed-tests-among-the-clusters.md)
 - [N1854: chain nodes' tests removed files while the node wrote them](N1854-chain-tests-race-the-nodes-writes.md)
 - [N1855: a test listed exports while a killed publisher's write could still land](N1855-killed-publishers-last-write.md)
+- [N1856: a test shifted the slot numbers of a page that it had yet to reload](N1856-old-page-asks-during-its-reload.md)

@@ -129,6 +129,9 @@ test("a phone shows large slot numbers whole", { skip }, async (t) => {
   await page.setViewportSize({ width: 320, height: 640 });
   const earlier = (/** @type {any} */ call) => (call.params[0]?.startsWith("0x") ? { ...call, params: [toHex(Number(call.params[0]) - gap)] } : call);
   const gap = 123_456_000;
+  // The page as it is would go on asking for its own small numbers.
+  const url = page.url();
+  await page.goto("about:blank");
   await page.route("**/any", async (route) => {
     const replies = await (await route.fetch({ postData: JSON.stringify(route.request().postDataJSON().map(earlier)) })).json();
     for (const { result } of replies) {
@@ -137,7 +140,7 @@ test("a phone shows large slot numbers whole", { skip }, async (t) => {
     }
     await route.fulfill({ json: replies });
   });
-  await page.reload();
+  await page.goto(url);
   const label = page.getByText(/^123,?45\d,?\d{3}$/).last();
   assert.ok(await label.evaluate((it) => it.scrollWidth <= it.clientWidth && it.getBoundingClientRect().right <= 320));
   await page.unrouteAll({ behavior: "ignoreErrors" });
