@@ -95,17 +95,29 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
     let (mut replies, mut overdue) = (pin!(replies.fuse()), pin!(sleep(patience)));
     let (mut in_tail, mut may_hedge) = (pin!(sleep(tail)), relay.is_some());
     let (mut is_counted, mut is_pursued, mut owing) = (true, false, relay);
+    let mut is_paused = false;
     loop {
+        if !is_counted && owing.is_none() && !open.iter().flatten().any(|part| part.is_needed()) { return; }
         let reply = tokio::select! {
             biased;
-            reply = replies.next() => {
-                owing.take().inspect(|relay| relay.note_relayed());
+            reply = replies.next(), if !is_paused || is_pursued => {
+                if let Some(relay) = owing.take() {
+                    relay.note_relayed(started.elapsed());
+                    if let Some(answers) = reply.as_ref().filter(|it: &&Vec<(usize, _)>| 2 * it.len() >= owners.len()) {
+                        for (at, owner) in owners.iter().enumerate() {
+                            owner.note_promptness(!answers.iter().any(|it| it.0 == at), Instant::now());
+                        }
+                        if answers.len() < owners.len() && (owners.len() - answers.len()) as u32 <= crate::knob("EARLY", 2) && may_hedge {
+                            in_tail.as_mut().reset(Instant::now() - Duration::from_millis(1));
+                        }
+                    }
+                }
                 reply
             }
-            () = &mut overdue, if !is_pursued => None,
+            () = &mut overdue, if !is_pursued => { if !is_counted && owing.is_none() && !open.iter().flatten().any(|part| part.is_needed()) { return; } None },
             () = &mut in_tail, if may_hedge && !is_pursued => {
                 may_hedge = false;
-                open.iter().flatten().for_each(|part| hedge(replicas, part));
+                is_paused = open.iter().flatten().filter(|part| !hedge(replicas, part)).count() == 0 && owing.is_none() && crate::knob("PAUSE", 1) == 1;
                 continue;
             }
         };
@@ -132,13 +144,13 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
 
 /// Asks another copy directly, if the budget allows. That takes one round trip, and avoids both the relay and the owner,
 /// either of which may be the slow one. Nothing counts on it, so its failure is not passed on.
-fn hedge(replicas: &Arc<Replicas>, part: &Part) {
+fn hedge(replicas: &Arc<Replicas>, part: &Part) -> bool {
     let now = Instant::now();
-    let Some(first) = part.keys.iter().find(|wanted| wanted.is_needed()) else { return };
+    let Some(first) = part.keys.iter().find(|wanted| wanted.is_needed()) else { return true };
     let other = replicas.choose_for_read(first.shard, &[part.node], now);
     let node = other.filter(|other| !replicas.nodes[*other].is_down()).unwrap_or(part.node);
     if !replicas.repeats.lock().spend_spare(now) {
-        return;
+        return false;
     }
     metrics::counter!("flotilla_view_read_requests_total", "route" => "hedged").increment(1);
     let held = part.keys.iter().filter(|wanted| replicas.holders(wanted.shard).contains(&node));
@@ -148,6 +160,7 @@ fn hedge(replicas: &Arc<Replicas>, part: &Part) {
             _ = Delivery::default().add(&part, &replicas.nodes[node], values);
         }
     });
+    true
 }
 
 /// Gives readers their values, and asks other copies for those that were refused.

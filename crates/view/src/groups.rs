@@ -22,7 +22,7 @@ pub(crate) fn group_size(nodes: usize) -> usize {
     if nodes <= MOST_UNGROUPED {
         return 1;
     }
-    nodes.div_ceil(nodes.isqrt().min(MOST_GROUPS)).min(MAX_PARTS)
+    nodes.div_ceil(crate::knob("G", 1) as usize)
 }
 
 /// Nodes whose reads travel together.
@@ -48,7 +48,7 @@ impl Group {
     /// The best member to relay a read: one that is free, or else the one that has been silent for the least time.
     pub fn relay(&self, nodes: &[Replica]) -> NodeId {
         let now = Instant::now();
-        let rank = |id: &NodeId| (nodes[*id].reluctance(now), nodes[*id].owes_since().map(Reverse));
+        let rank = |id: &NodeId| (nodes[*id].reluctance(now), nodes[*id].owed(), nodes[*id].owes_since().map(Reverse), nodes[*id].relaying());
         self.relays(nodes).min_by_key(rank).unwrap_or(self.preferred[0])
     }
 
@@ -59,7 +59,7 @@ impl Group {
     }
 
     fn relays(&self, nodes: &[Replica]) -> impl Iterator<Item = NodeId> + Clone {
-        self.preferred.iter().copied().filter(|member| !nodes[*member].is_down()).take(RELAYS)
+        self.preferred.iter().copied().filter(|member| !nodes[*member].is_down()).take((crate::knob("RELAYS", 48) / crate::knob("G", 1)) as usize)
     }
 
     pub fn patience(&self) -> Duration {

@@ -8,7 +8,7 @@ use crate::{
     wanted::{Part, Wanted},
 };
 use flotilla_protocol::rpc::shard::{PIECE_BYTES, Read};
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::{BTreeMap, VecDeque}, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// The most [weight](Read::weight), and the most parts, in one request.
@@ -34,52 +34,56 @@ pub enum Urgency {
     Paced,
 }
 
-type Waiting = VecDeque<(NodeId, Arc<Wanted>)>;
+#[derive(Default)]
+struct Waiting {
+    by_node: BTreeMap<NodeId, VecDeque<Arc<Wanted>>>,
+    /// Where the next request begins.
+    next: NodeId,
+}
 
 pub(crate) struct Queue {
     urgent: Waiting,
     paced: Waiting,
     in_flight: usize,
+    window: usize,
     /// The newest of those has yet to take its parts.
     is_starting: bool,
     paced_from: Instant,
-    /// How far each part of a paced request puts the next off.
-    gap_per_part: Duration,
+    gap: Duration,
     /// A task will look at it again at `paced_from`.
     pub has_timer: bool,
 }
 
 impl Queue {
     pub fn new(groups: usize, now: Instant) -> Self {
-        let gap_per_part = Duration::from_secs(groups as u64) / REQUESTS_A_SECOND;
+        let gap = Duration::from_secs(groups as u64) / crate::knob("R", 4000);
         let (urgent, paced) = Default::default();
         Self {
             urgent,
             paced,
             in_flight: 0,
+            window: 64 / groups,
             is_starting: false,
             paced_from: now,
-            gap_per_part,
+            gap,
             has_timer: false,
         }
     }
 
     pub fn push(&mut self, node: NodeId, wanted: Arc<Wanted>, urgency: Urgency) {
-        match urgency {
-            Urgency::Now => self.urgent.push_back((node, wanted)),
-            Urgency::Paced => self.paced.push_back((node, wanted)),
-        }
+        let waiting = if urgency == Urgency::Now { &mut self.urgent } else { &mut self.paced };
+        waiting.by_node.entry(node).or_default().push_back(wanted);
     }
 
     /// When a request may go that only time holds back.
     pub fn due(&self) -> Option<Instant> {
-        (!self.paced.is_empty() && !self.is_starting && self.in_flight < IN_FLIGHT).then_some(self.paced_from)
+        (!self.paced.by_node.is_empty() && !self.is_starting && self.in_flight < self.window).then_some(self.paced_from)
     }
 
     /// Whether a request may go. If so, the caller must [take](Self::take) its parts, and later [end](Self::end) it.
     pub fn start(&mut self, now: Instant) -> bool {
-        let has_work = !self.urgent.is_empty() || self.due().is_some_and(|due| due <= now);
-        let starts = has_work && !self.is_starting && self.in_flight < IN_FLIGHT;
+        let has_work = !self.urgent.by_node.is_empty() || self.due().is_some_and(|due| due <= now);
+        let starts = has_work && !self.is_starting && self.in_flight < self.window;
         self.is_starting |= starts;
         self.in_flight += usize::from(starts);
         starts
@@ -89,13 +93,10 @@ impl Queue {
     pub fn take(&mut self, now: Instant) -> Vec<Part> {
         self.is_starting = false;
         let (mut parts, mut room) = (Vec::new(), MAX_READ_WEIGHT);
-        fill(&mut parts, &mut room, &mut self.urgent);
-        if now >= self.paced_from && !self.paced.is_empty() {
-            fill(&mut parts, &mut room, &mut self.paced);
-            if self.paced.is_empty() {
-                self.paced_from =
-                    now + (self.gap_per_part * parts.len() as u32).clamp(LEAST_GAP, LONGEST_GAP);
-            }
+        self.urgent.fill(&mut parts, &mut room);
+        if now >= self.paced_from && !self.paced.by_node.is_empty() {
+            self.paced.fill(&mut parts, &mut room);
+            self.paced_from = self.paced_from.max(now - Duration::from_micros(crate::knob("BURST", 2000).into())) + self.gap;
         }
         parts
     }
@@ -105,16 +106,27 @@ impl Queue {
     }
 }
 
-fn fill(parts: &mut Vec<Part>, room: &mut usize, waiting: &mut Waiting) {
-    while parts.len() < MAX_PARTS
-        && let Some((node, wanted)) = waiting.pop_front_if(|(_, next)| Read::weight(&next.key) <= *room)
-    {
-        if wanted.is_needed() {
-            *room -= Read::weight(&wanted.key);
-            match parts.iter_mut().find(|part| part.node == node && part.keys[0].window == wanted.window) {
-                Some(part) => part.keys.push(wanted),
-                None => parts.push(Part { node, keys: vec![wanted] }),
+impl Waiting {
+    fn fill(&mut self, parts: &mut Vec<Part>, room: &mut usize) {
+        for _ in 0..crate::knob("P", 16) {
+            let Some((&node, _)) = self.by_node.range(self.next..).chain(&self.by_node).next() else { return };
+            let keys = self.by_node.get_mut(&node).unwrap();
+            self.next = node + 1;
+            while parts.len() < MAX_PARTS
+                && let Some(wanted) = keys.pop_front_if(|next| Read::weight(&next.key) <= *room)
+            {
+                if wanted.is_needed() {
+                    *room -= Read::weight(&wanted.key);
+                    match parts.iter_mut().find(|part| part.node == node && part.keys[0].window == wanted.window) {
+                        Some(part) => part.keys.push(wanted),
+                        None => parts.push(Part { node, keys: vec![wanted] }),
+                    }
+                }
             }
+            if !keys.is_empty() {
+                return;
+            }
+            self.by_node.remove(&node);
         }
     }
 }

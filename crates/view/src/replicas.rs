@@ -53,6 +53,10 @@ struct Health {
     progress: Option<Option<Slot>>,
     /// Since when it has had reads to relay, and has not replied.
     owes_since: Option<Instant>,
+    relaying: Latency,
+    lateness: f32,
+ owed: u32,
+    lags_until: Instant,
 }
 
 /// A moving average.
@@ -145,11 +149,30 @@ impl Replica {
     }
 
     pub fn note_relaying(&self, now: Instant) {
-        self.health.lock().owes_since.get_or_insert(now);
+        self.health.lock().owed += 1; self.health.lock().owes_since.get_or_insert(now);
     }
 
-    pub fn note_relayed(&self) {
-        self.health.lock().owes_since = None;
+    pub fn note_relayed(&self, took: Duration) {
+        let mut health = self.health.lock();
+        health.owed -= 1; health.owes_since = (health.owed > 0).then(Instant::now);
+        if health.relaying.0.is_zero() { health.relaying.0 = took } else { health.relaying.add(took) }
+    }
+
+    pub fn owed(&self) -> u32 { self.health.lock().owed }
+ pub fn relaying(&self) -> Duration {
+        self.health.lock().relaying.0 * crate::knob("FAST", 1)
+    }
+
+    pub fn note_promptness(&self, is_late: bool, now: Instant) {
+        let mut health = self.health.lock();
+        health.lateness += (f32::from(u8::from(is_late)) - health.lateness) / 16.0;
+        if is_late && health.lateness * 100.0 > crate::knob("LATE", 15) as f32 {
+            health.lags_until = now + SHUN;
+        }
+    }
+
+    pub fn lags(&self, now: Instant) -> bool {
+        self.health.lock().lags_until > now
     }
 
     pub fn shun(&self) {
@@ -224,6 +247,7 @@ impl Replicas {
                 shunned_until: Instant::now(),
                 progress: None,
                 owes_since: None,
+ relaying: Latency::default(), lateness: 0.0, owed: 0, lags_until: Instant::now(),
             });
             nodes.push(Replica {
                 name: holder.name.clone(),
@@ -279,7 +303,7 @@ impl Replicas {
     pub fn choose(&self, shard: Shard, turn: usize, tried: &[NodeId], now: Instant) -> Option<NodeId> {
         let holders = self.holders(shard);
         let in_turn = holders.iter().cycle().skip(turn.checked_rem(holders.len())?).take(holders.len());
-        in_turn.copied().filter(|id| !tried.contains(id)).min_by_key(|id| self.nodes[*id].reluctance(now))
+        in_turn.copied().filter(|id| !tried.contains(id)).min_by_key(|id| (self.nodes[*id].reluctance(now), self.nodes[*id].lags(now)))
     }
 
     /// One reader keeps to one copy of shards that have the same holders, which makes for fewer and fuller requests.
