@@ -105,7 +105,7 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
                     relay.note_relayed(started.elapsed());
                     if let Some(answers) = reply.as_ref().filter(|it: &&Vec<(usize, _)>| 2 * it.len() >= owners.len()) {
                         for (at, owner) in owners.iter().enumerate() {
-                            owner.note_promptness(!answers.iter().any(|it| it.0 == at), Instant::now());
+                            owner.note_promptness(!answers.iter().any(|it| it.0 == at) || (answers.len() == owners.len() && answers.last().unwrap().0 == at && started.elapsed() * 100 > group.patience() / 3 * crate::knob("LAST", 120)), Instant::now());
                         }
                         if answers.len() < owners.len() && (owners.len() - answers.len()) as u32 <= crate::knob("EARLY", 2) && may_hedge {
                             in_tail.as_mut().reset(Instant::now() - Duration::from_millis(1));
@@ -117,6 +117,8 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
             () = &mut overdue, if !is_pursued => { if !is_counted && owing.is_none() && !open.iter().flatten().any(|part| part.is_needed()) { return; } None },
             () = &mut in_tail, if may_hedge && !is_pursued => {
                 may_hedge = false;
+                if crate::knob("REQ", 1) == 2 && open.iter().flatten().count() > 2 { ask(replicas, open.iter().flatten().flat_map(|part| part.keys.iter().cloned()), Urgency::Paced); continue; }
+ if crate::knob("REQ", 1) == 3 && open.iter().flatten().count() > 2 { ask(replicas, open.iter().flatten().flat_map(|part| part.keys.iter().cloned()), Urgency::Now); continue; }
                 is_paused = open.iter().flatten().filter(|part| !hedge(replicas, part)).count() == 0 && owing.is_none() && crate::knob("PAUSE", 1) == 1;
                 continue;
             }
@@ -150,6 +152,7 @@ fn hedge(replicas: &Arc<Replicas>, part: &Part) -> bool {
     let other = replicas.choose_for_read(first.shard, &[part.node], now);
     let node = other.filter(|other| !replicas.nodes[*other].is_down()).unwrap_or(part.node);
     if !replicas.repeats.lock().spend_spare(now) {
+ if crate::knob("REQ", 1) >= 1 { ask(replicas, part.keys.iter().cloned(), Urgency::Paced); }
         return false;
     }
     metrics::counter!("flotilla_view_read_requests_total", "route" => "hedged").increment(1);

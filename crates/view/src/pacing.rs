@@ -141,7 +141,7 @@ impl Tail {
     const STEP: f64 = 1.0 / 8192.0;
 
     pub fn add(&mut self, wait: Duration) {
-        let steps = if wait >= self.0 { Self::ONE_IN - 1.0 } else { -1.0 };
+        let steps = if wait >= self.0 { crate::knob("ONE", 32) as f64 - 1.0 } else { -1.0 };
         self.0 = self.0.mul_f64(1.0 + steps * Self::STEP);
     }
 }
