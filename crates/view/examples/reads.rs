@@ -41,7 +41,8 @@ use tokio::{
 const NODES: usize = 512;
 const BUILDER: usize = NODES;
 const STEP: Duration = Duration::from_micros(50);
-const WARM_UP: Duration = Duration::from_secs(4);
+/// Until then, polls are still connecting the relays.
+const WARM_UP: Duration = Duration::from_secs(9);
 const MEASURED: Duration = Duration::from_secs(6);
 const DISK: Duration = Duration::from_micros(300);
 /// After so long, an answer is acknowledged by a packet of its own.
@@ -224,8 +225,10 @@ async fn measure(world: &World, shards: &Shards, rate: f64, batches: f64) {
     let ask = async {
         let mut random = StdRng::from_rng(&mut rand::rng());
         let chains = WeightedIndex::new((0..64).map(|at| f64::from(at * 37 % 64 + 1).powf(-0.6))).unwrap();
-        let (mut sent, mut is_warm) = (began, false);
-        while began.elapsed() < WARM_UP + MEASURED {
+        
+        world.wait(WARM_UP * 3 / 4, Duration::ZERO).await;
+let (mut sent, mut is_warm) = (Instant::now(), false);
+ while began.elapsed() < WARM_UP + MEASURED {
             world.wait(Duration::ZERO, Duration::from_secs_f64(1.0 / batches)).await;
             if began.elapsed() > WARM_UP && !std::mem::replace(&mut is_warm, true) {
                 world.state.lock().machines.iter_mut().for_each(|machine| machine.packets = 0);

@@ -5,7 +5,7 @@
 
 use crate::{
     FetchError, Urgency,
-    replicas::Replicas,
+    replicas::{Replica, Replicas},
     shards::SMALL,
     wanted::{Delivery, Part, Wanted},
 };
@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 /// A request may take this much longer for each key.
 const WAIT_PER_KEY: Duration = Duration::from_micros(10);
+/// Up to this many late parts of a request are hedged directly. Any more go together through another relay.
+const FEW_STRAGGLERS: usize = 2;
 
 /// Queues each key for a copy that it has not been asked of. Says whether any had one.
 pub(crate) fn ask(
@@ -26,8 +28,8 @@ pub(crate) fn ask(
     let (now, mut is_asked) = (Instant::now(), vec![false; replicas.groups.len()]);
     for wanted in keys {
         if let Some(node) = wanted.next_node(|tried| replicas.choose_for_read(wanted.shard, tried, now)) {
-            is_asked[node / replicas.group_size] = true;
-            replicas.groups[node / replicas.group_size].queue.lock().push(node, wanted, urgency);
+            is_asked[node / replicas.shape.size] = true;
+            replicas.groups[node / replicas.shape.size].queue.lock().push(node, wanted, urgency);
         }
     }
     (0..is_asked.len()).filter(|group| is_asked[*group]).for_each(|group| dispatch(replicas, group));
@@ -90,36 +92,29 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
     };
     let for_keys = WAIT_PER_KEY * parts.iter().map(|part| part.keys.len() as u32).sum();
     let (patience, tail) = (patience + for_keys, replicas.tail.lock().0 + for_keys);
+    let slow = group.usual_wait() * 5 / 4 + for_keys;
 
     let mut open = Vec::from_iter(parts.into_iter().map(|part| Some(Arc::new(part))));
     let (mut replies, mut overdue) = (pin!(replies.fuse()), pin!(sleep(patience)));
     let (mut in_tail, mut may_hedge) = (pin!(sleep(tail)), relay.is_some());
     let (mut is_counted, mut is_pursued, mut owing) = (true, false, relay);
-    let mut is_paused = false;
     loop {
-        if !is_counted && owing.is_none() && !open.iter().flatten().any(|part| part.is_needed()) { return; }
         let reply = tokio::select! {
             biased;
-            reply = replies.next(), if !is_paused || is_pursued => {
+            reply = replies.next() => {
                 if let Some(relay) = owing.take() {
                     relay.note_relayed(started.elapsed());
-                    if let Some(answers) = reply.as_ref().filter(|it: &&Vec<(usize, _)>| 2 * it.len() >= owners.len()) {
-                        for (at, owner) in owners.iter().enumerate() {
-                            owner.note_promptness(!answers.iter().any(|it| it.0 == at) || (answers.len() == owners.len() && answers.last().unwrap().0 == at && started.elapsed() * 100 > group.patience() / 3 * crate::knob("LAST", 120)), Instant::now());
-                        }
-                        if answers.len() < owners.len() && (owners.len() - answers.len()) as u32 <= crate::knob("EARLY", 2) && may_hedge {
-                            in_tail.as_mut().reset(Instant::now() - Duration::from_millis(1));
-                        }
+                    note_lateness(&owners, reply.as_deref().unwrap_or_default(), started.elapsed() > slow);
+                    if crate::knob("EARLY", 1) == 1 && reply.as_ref().is_some_and(|it| (1..=FEW_STRAGGLERS).contains(&open.len().saturating_sub(it.len()))) {
+                        in_tail.as_mut().reset(started);
                     }
                 }
                 reply
             }
-            () = &mut overdue, if !is_pursued => { if !is_counted && owing.is_none() && !open.iter().flatten().any(|part| part.is_needed()) { return; } None },
+            () = &mut overdue, if !is_pursued => None,
             () = &mut in_tail, if may_hedge && !is_pursued => {
                 may_hedge = false;
-                if crate::knob("REQ", 1) == 2 && open.iter().flatten().count() > 2 { ask(replicas, open.iter().flatten().flat_map(|part| part.keys.iter().cloned()), Urgency::Paced); continue; }
- if crate::knob("REQ", 1) == 3 && open.iter().flatten().count() > 2 { ask(replicas, open.iter().flatten().flat_map(|part| part.keys.iter().cloned()), Urgency::Now); continue; }
-                is_paused = open.iter().flatten().filter(|part| !hedge(replicas, part)).count() == 0 && owing.is_none() && crate::knob("PAUSE", 1) == 1;
+                hedge(replicas, &Vec::from_iter(open.iter().flatten()));
                 continue;
             }
         };
@@ -131,7 +126,8 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
             let late = Vec::from_iter(open.iter().flatten().cloned());
             // A few stragglers say nothing about the relay.
             match relay.filter(|_| late.len() > 1 && 2 * late.len() >= open.len()) {
-                Some(relay) => relay.shun(),
+                Some(_) if owing.is_some() && crate::knob("NOSHUN", 1) == 1 => {}
+ Some(relay) => relay.shun(),
                 None => late.iter().for_each(|part| nodes[part.node].shun()),
             }
             for part in late {
@@ -144,15 +140,33 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
     }
 }
 
-/// Asks another copy directly, if the budget allows. That takes one round trip, and avoids both the relay and the owner,
-/// either of which may be the slow one. Nothing counts on it, so its failure is not passed on.
-fn hedge(replicas: &Arc<Replicas>, part: &Part) -> bool {
+/// Blames the owners that a relay's first reply lacks, or else the last to answer if it `was_slow`.
+fn note_lateness<T>(owners: &[&Replica], answers: &[(usize, T)], was_slow: bool) {
+    // If most are missing, the relay is the likelier cause.
+    if 2 * answers.len() >= owners.len() {
+        let waited_for = usize::from(was_slow && answers.len() == owners.len());
+        let prompt = &answers[..answers.len() - waited_for];
+        for (place, owner) in owners.iter().enumerate() {
+            owner.note_lateness(prompt.iter().all(|(other, _)| *other != place));
+        }
+    }
+}
+
+/// Asks other copies. Keys that join the paced ones add no request.
+fn hedge(replicas: &Arc<Replicas>, late: &[&Arc<Part>]) {
+    let rest = late.iter().filter(|part| late.len() > FEW_STRAGGLERS || !hedge_directly(replicas, part));
+    if crate::knob("REQ", 1) == 0 { rest.count(); return; }
+ ask(replicas, rest.flat_map(|part| part.keys.iter().cloned()), Urgency::Paced);
+}
+
+/// Says whether the budget allowed it. It takes one round trip, and avoids both the relay and the owner, either of which
+/// may be the slow one. Nothing counts on it, so its failure is not passed on.
+fn hedge_directly(replicas: &Arc<Replicas>, part: &Part) -> bool {
     let now = Instant::now();
     let Some(first) = part.keys.iter().find(|wanted| wanted.is_needed()) else { return true };
     let other = replicas.choose_for_read(first.shard, &[part.node], now);
     let node = other.filter(|other| !replicas.nodes[*other].is_down()).unwrap_or(part.node);
     if !replicas.repeats.lock().spend_spare(now) {
- if crate::knob("REQ", 1) >= 1 { ask(replicas, part.keys.iter().cloned(), Urgency::Paced); }
         return false;
     }
     metrics::counter!("flotilla_view_read_requests_total", "route" => "hedged").increment(1);

@@ -8,21 +8,41 @@ use crate::{
     replicas::{Latency, NodeId, Replica},
 };
 use parking_lot::Mutex;
-use std::{cmp::Reverse, collections::HashSet, ops::Range, time::Duration};
+use std::{collections::HashSet, ops::Range, time::Duration};
 use tokio::time::Instant;
 
 /// With no more nodes than this, each is a group by itself and nothing is relayed.
 const MOST_UNGROUPED: usize = 32;
-const MOST_GROUPS: usize = 16;
-/// How many members a reader chooses its relay from, while they are up. Any other would first have to connect.
-pub(crate) const RELAYS: usize = 3;
+const MOST_SLICES: usize = 16;
+/// How many slices make a builder's group.
+const BUILDERS_SLICES: usize = 4;
 
-/// How many nodes make a group. Neighbours go together: they share a machine, or hold the same shards.
-pub(crate) fn group_size(nodes: usize) -> usize {
-    if nodes <= MOST_UNGROUPED {
-        return 1;
+/// How a reader divides the nodes. Neighbours go together: they share a machine, or hold the same shards.
+///
+/// For the same number of requests, keys gather for less time in fewer groups. But each relay must then keep connections
+/// to more nodes. So only builders, whose reads receipts wait for, have groups of several slices.
+#[derive(Clone, Copy)]
+pub(crate) struct Shape {
+    pub groups: usize,
+    /// How many nodes make a group. The last may have fewer.
+    pub size: usize,
+    /// In each group. A slice is polled at once.
+    pub slices: usize,
+    /// How many members a reader chooses its relay from, while they are up. Any other would first have to connect.
+    pub relays: usize,
+    /// The most nodes that one request is for. A relay may have one core, which asks them one after another.
+    pub fan_out: usize,
+}
+
+impl Shape {
+    pub fn of(nodes: usize, is_builder: bool) -> Self {
+        let is_grouped = nodes > MOST_UNGROUPED;
+        let (slices, relays) = if is_grouped && is_builder { (BUILDERS_SLICES, 16) } else { (1, 3) };
+        let groups = if is_grouped { nodes.isqrt().min(MOST_SLICES).div_ceil(slices) } else { nodes.max(1) };
+        let size = nodes.div_ceil(groups).clamp(1, MAX_PARTS * slices);
+        let fan_out = if slices > 1 { (crate::knob("P", 12) as usize).max(size / 11) } else { size };
+ Self { groups: nodes.div_ceil(size), size, slices, relays, fan_out }
     }
-    nodes.div_ceil(crate::knob("G", 1) as usize)
 }
 
 /// Nodes whose reads travel together.
@@ -31,35 +51,46 @@ pub(crate) struct Group {
     pub queue: Mutex<Queue>,
     /// The members, in the order in which this reader prefers them as relays.
     preferred: Vec<NodeId>,
+    shape: Shape,
     /// Of relayed answers, which take two round trips.
     latency: Mutex<Latency>,
 }
 
 impl Group {
     /// Readers that differ in `seed` prefer different relays.
-    pub fn new(members: Range<NodeId>, serve_bulk: &HashSet<NodeId>, groups: usize, seed: usize) -> Self {
-        let queue = Queue::new(groups, Instant::now()).into();
+    pub fn new(members: Range<NodeId>, serve_bulk: &HashSet<NodeId>, shape: Shape, seed: usize) -> Self {
+        let queue = Queue::new(shape, Instant::now()).into();
         let mut preferred = Vec::from_iter(members.clone());
         preferred.rotate_left(seed % members.len());
         preferred.sort_by_key(|member| serve_bulk.contains(member));
-        Self { preferred, members, queue, latency: Mutex::default() }
+        Self { preferred, members, queue, shape, latency: Mutex::default() }
     }
 
-    /// The best member to relay a read: one that is free, or else the one that has been silent for the least time.
+    pub fn slice(&self, number: usize) -> Range<NodeId> {
+        let start = |number| self.members.start + self.members.len() * number / self.shape.slices;
+        start(number)..start(number + 1)
+    }
+
+    /// The best member to relay a read.
     pub fn relay(&self, nodes: &[Replica]) -> NodeId {
-        let now = Instant::now();
-        let rank = |id: &NodeId| (nodes[*id].reluctance(now), nodes[*id].owed(), nodes[*id].owes_since().map(Reverse), nodes[*id].relaying());
+        let (patience, now) = (self.patience(), Instant::now());
+        let rank = |id: &NodeId| nodes[*id].rank_as_relay(patience, now);
         self.relays(nodes).min_by_key(rank).unwrap_or(self.preferred[0])
     }
 
     /// Callers that vary `turn` take each of the relays that are equally good.
     pub fn relay_in_turn(&self, nodes: &[Replica], turn: usize) -> NodeId {
-        let (in_turn, now) = (self.relays(nodes).cycle().skip(turn % RELAYS).take(RELAYS), Instant::now());
+        let (count, now) = (self.shape.relays, Instant::now());
+        let in_turn = self.relays(nodes).cycle().skip(turn % count).take(count);
         in_turn.min_by_key(|id| nodes[*id].reluctance(now)).unwrap_or(self.preferred[0])
     }
 
     fn relays(&self, nodes: &[Replica]) -> impl Iterator<Item = NodeId> + Clone {
-        self.preferred.iter().copied().filter(|member| !nodes[*member].is_down()).take((crate::knob("RELAYS", 48) / crate::knob("G", 1)) as usize)
+        self.preferred.iter().copied().filter(|member| !nodes[*member].is_down()).take(self.shape.relays)
+    }
+
+    pub fn usual_wait(&self) -> Duration {
+        self.latency.lock().0
     }
 
     pub fn patience(&self) -> Duration {
@@ -77,9 +108,10 @@ mod tests {
 
     #[test]
     fn a_small_cluster_is_not_grouped_and_a_large_one_has_few_groups() {
-        assert!((1..=32).all(|nodes| group_size(nodes) == 1));
+        assert!((1..=32).all(|nodes| [false, true].map(|it| Shape::of(nodes, it).size) == [1, 1]));
         for nodes in 33..=4096_usize {
-            assert!((5..=16).contains(&nodes.div_ceil(group_size(nodes))), "{nodes} nodes");
+            assert!((5..=16).contains(&Shape::of(nodes, false).groups), "{nodes} nodes");
+            assert!((2..=4).contains(&Shape::of(nodes, true).groups), "{nodes} nodes");
         }
     }
 }

@@ -43,7 +43,11 @@ pub use wanted::Answers;
 
 pub(crate) fn knob(name: &'static str, default: u32) -> u32 {
     thread_local!(static K: std::cell::RefCell<std::collections::HashMap<&'static str, u32>> = Default::default());
-    K.with(|k| *k.borrow_mut().entry(name).or_insert_with(|| std::env::var(name).map_or(default, |it| it.parse().unwrap())))
+    K.with(|k| {
+        *k.borrow_mut()
+            .entry(name)
+            .or_insert_with(|| std::env::var(name).map_or(default, |it| it.parse().unwrap()))
+    })
 }
 /// A key of one chain.
 pub type ChainKey = (flotilla_protocol::Chain, flotilla_protocol::Key);

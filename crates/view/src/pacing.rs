@@ -4,24 +4,29 @@
 //! larger instead of more frequent.
 
 use crate::{
+    groups::Shape,
     replicas::NodeId,
     wanted::{Part, Wanted},
 };
 use flotilla_protocol::rpc::shard::{PIECE_BYTES, Read};
-use std::{collections::{BTreeMap, VecDeque}, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::Instant;
 
 /// The most [weight](Read::weight), and the most parts, in one request.
 const MAX_READ_WEIGHT: usize = PIECE_BYTES >> 10;
 pub(crate) const MAX_PARTS: usize = 256;
-/// For each group. A request counts until its first reply, or until it is overdue.
+/// For each [slice](Shape::slices) of a group. A request counts until its first reply, or until it is overdue.
 const IN_FLIGHT: usize = 4;
-/// How many requests a second one reader's paced reads may make chain nodes answer, all together.
-const REQUESTS_A_SECOND: u32 = 12_000;
-/// However few nodes there are, a group's paced requests are this far apart.
-const LEAST_GAP: Duration = Duration::from_millis(1);
-/// Nor are they further apart than this, even over that budget. Most transactions may have a cold key to wait for.
-const LONGEST_GAP: Duration = Duration::from_millis(4);
+/// How many paced requests a reader sends to relays in a second, at most.
+const RELAYED_A_SECOND: u32 = 4_500;
+/// The same if each node is asked directly. Half of them usually are, and none more often than once a tick.
+const DIRECT_A_SECOND: u32 = 12_000;
+/// Of Tokio's timers. A request that goes late by up to this much does not put off the next.
+const TICK: Duration = Duration::from_millis(1);
 /// One reader may repeat a request this often, after a burst of so many.
 const REPEAT_GAP: Duration = Duration::from_millis(1);
 const REPEAT_BURST: u32 = 128;
@@ -37,32 +42,34 @@ pub enum Urgency {
 #[derive(Default)]
 struct Waiting {
     by_node: BTreeMap<NodeId, VecDeque<Arc<Wanted>>>,
-    /// Where the next request begins.
+    /// Each request goes on from where the last stopped, so every node has its turn, with all that gathered meanwhile.
     next: NodeId,
 }
 
 pub(crate) struct Queue {
     urgent: Waiting,
     paced: Waiting,
+    shape: Shape,
     in_flight: usize,
-    window: usize,
     /// The newest of those has yet to take its parts.
     is_starting: bool,
     paced_from: Instant,
+    /// How far a paced request puts the next off.
     gap: Duration,
     /// A task will look at it again at `paced_from`.
     pub has_timer: bool,
 }
 
 impl Queue {
-    pub fn new(groups: usize, now: Instant) -> Self {
-        let gap = Duration::from_secs(groups as u64) / crate::knob("R", 4000);
+    pub fn new(shape: Shape, now: Instant) -> Self {
+        let all = Duration::from_secs(shape.groups as u64);
+        let gap = if shape.size == 1 { TICK.max(all / DIRECT_A_SECOND) } else { all / RELAYED_A_SECOND };
         let (urgent, paced) = Default::default();
         Self {
             urgent,
             paced,
+            shape,
             in_flight: 0,
-            window: 64 / groups,
             is_starting: false,
             paced_from: now,
             gap,
@@ -71,19 +78,26 @@ impl Queue {
     }
 
     pub fn push(&mut self, node: NodeId, wanted: Arc<Wanted>, urgency: Urgency) {
-        let waiting = if urgency == Urgency::Now { &mut self.urgent } else { &mut self.paced };
+        let waiting = match urgency {
+            Urgency::Now => &mut self.urgent,
+            Urgency::Paced => &mut self.paced,
+        };
         waiting.by_node.entry(node).or_default().push_back(wanted);
+    }
+
+    fn has_room(&self) -> bool {
+        !self.is_starting && self.in_flight < IN_FLIGHT * self.shape.slices
     }
 
     /// When a request may go that only time holds back.
     pub fn due(&self) -> Option<Instant> {
-        (!self.paced.by_node.is_empty() && !self.is_starting && self.in_flight < self.window).then_some(self.paced_from)
+        (!self.paced.by_node.is_empty() && self.has_room()).then_some(self.paced_from)
     }
 
     /// Whether a request may go. If so, the caller must [take](Self::take) its parts, and later [end](Self::end) it.
     pub fn start(&mut self, now: Instant) -> bool {
         let has_work = !self.urgent.by_node.is_empty() || self.due().is_some_and(|due| due <= now);
-        let starts = has_work && !self.is_starting && self.in_flight < self.window;
+        let starts = has_work && self.has_room();
         self.is_starting |= starts;
         self.in_flight += usize::from(starts);
         starts
@@ -93,10 +107,12 @@ impl Queue {
     pub fn take(&mut self, now: Instant) -> Vec<Part> {
         self.is_starting = false;
         let (mut parts, mut room) = (Vec::new(), MAX_READ_WEIGHT);
-        self.urgent.fill(&mut parts, &mut room);
-        if now >= self.paced_from && !self.paced.by_node.is_empty() {
-            self.paced.fill(&mut parts, &mut room);
-            self.paced_from = self.paced_from.max(now - Duration::from_micros(crate::knob("BURST", 2000).into())) + self.gap;
+        self.urgent.fill(&mut parts, &mut room, self.shape.fan_out);
+        if now >= self.paced_from
+            && !self.paced.by_node.is_empty()
+            && self.paced.fill(&mut parts, &mut room, self.shape.fan_out)
+        {
+            self.paced_from = (self.paced_from + TICK).max(now) - TICK + self.gap;
         }
         parts
     }
@@ -107,27 +123,31 @@ impl Queue {
 }
 
 impl Waiting {
-    fn fill(&mut self, parts: &mut Vec<Part>, room: &mut usize) {
-        for _ in 0..crate::knob("P", 16) {
-            let Some((&node, _)) = self.by_node.range(self.next..).chain(&self.by_node).next() else { return };
-            let keys = self.by_node.get_mut(&node).unwrap();
+    /// Takes the keys of the next few nodes. Says whether there was room for them all.
+    fn fill(&mut self, parts: &mut Vec<Part>, room: &mut usize, nodes: usize) -> bool {
+        for _ in 0..nodes {
+            let Some((&node, _)) = self.by_node.range(self.next..).chain(&self.by_node).next() else { break };
+            let mut keys = self.by_node.remove(&node).unwrap_or_default();
             self.next = node + 1;
             while parts.len() < MAX_PARTS
                 && let Some(wanted) = keys.pop_front_if(|next| Read::weight(&next.key) <= *room)
             {
                 if wanted.is_needed() {
                     *room -= Read::weight(&wanted.key);
-                    match parts.iter_mut().find(|part| part.node == node && part.keys[0].window == wanted.window) {
+                    let is_same =
+                        |part: &&mut Part| part.node == node && part.keys[0].window == wanted.window;
+                    match parts.iter_mut().rfind(is_same) {
                         Some(part) => part.keys.push(wanted),
                         None => parts.push(Part { node, keys: vec![wanted] }),
                     }
                 }
             }
             if !keys.is_empty() {
-                return;
+                self.by_node.insert(node, keys);
+                return false;
             }
-            self.by_node.remove(&node);
         }
+        true
     }
 }
 
@@ -141,7 +161,7 @@ impl Tail {
     const STEP: f64 = 1.0 / 8192.0;
 
     pub fn add(&mut self, wait: Duration) {
-        let steps = if wait >= self.0 { crate::knob("ONE", 32) as f64 - 1.0 } else { -1.0 };
+        let steps = if wait >= self.0 { Self::ONE_IN - 1.0 } else { -1.0 };
         self.0 = self.0.mul_f64(1.0 + steps * Self::STEP);
     }
 }

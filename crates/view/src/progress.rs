@@ -2,7 +2,7 @@
 
 use crate::{
     Shards,
-    groups::{Group, RELAYS},
+    groups::Group,
     replicas::NodeId,
     shards::{SMALL, Waits},
 };
@@ -15,7 +15,7 @@ use futures::{
     future::join_all,
     stream::{self, BoxStream},
 };
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{ops::Range, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::sleep;
 
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -28,22 +28,28 @@ impl Shards {
         self.newest().poll(usize::MAX).await
     }
 
-    /// Keeps track of [`Self::progress`] for ever. While all is well, it asks the groups in turn.
+    /// Keeps track of [`Self::progress`] for ever. While all is well, it asks the groups' slices in turn.
     pub fn watch_progress(&self) -> BoxStream<'_, Slot> {
         let poll = async |()| {
             sleep(INTERVAL).await;
             let shards = self.newest();
-            let is_new = shards.replicas.polled.load(Relaxed) < RELAYS * shards.replicas.groups.len();
+            let shape = shards.replicas.shape;
+            let is_new = shards.replicas.polled.load(Relaxed) < shape.relays * shape.groups * shape.slices;
             shards.poll(if is_new || !shards.were_all_reached() { usize::MAX } else { NODES_A_POLL }).await
         };
         stream::repeat(()).filter_map(poll).boxed()
     }
 
     async fn poll(&self, nodes: usize) -> Option<Slot> {
-        let (replicas, groups) = (&self.replicas, self.replicas.groups.len());
-        let count = nodes.div_ceil(replicas.group_size).min(groups);
+        let (replicas, shape) = (&self.replicas, self.replicas.shape);
+        let slices = shape.groups * shape.slices;
+        let count = nodes.div_ceil(shape.size.div_ceil(shape.slices)).min(slices);
         let turns = (replicas.polled.fetch_add(count, Relaxed)..).take(count);
-        join_all(turns.map(|turn| self.poll_group(&replicas.groups[turn % groups], turn / groups))).await;
+        let poll = |turn: usize| {
+            let (group, slice) = (&replicas.groups[turn % slices / shape.slices], turn % shape.slices);
+            self.poll_slice(group, group.slice(slice), turn / slices + slice)
+        };
+        join_all(turns.map(poll)).await;
         let newest =
             |holders: &[NodeId]| holders.iter().filter_map(|id| replicas.nodes[*id].progress()).max();
         let progress = replicas.by_shard().map(newest).min().flatten();
@@ -52,12 +58,12 @@ impl Shards {
     }
 
     /// The relay and its stand-ins take turns, so that all have their connections when a read needs them.
-    async fn poll_group(&self, group: &Group, lap: usize) {
+    async fn poll_slice(&self, group: &Group, members: Range<NodeId>, turn: usize) {
         let (nodes, mut relayed) = (&self.replicas.nodes, Vec::new());
-        if group.members.len() > 1 { if lap < usize::MAX { return; }
-            let requests = group.members.clone().map(|member| (member, Progress)).collect();
+        if members.len() > 1 {
+            let requests = members.clone().map(|member| (member, Progress)).collect();
             let request = Relay { placement: self.replicas.placement.version, requests };
-            let replies = nodes[group.relay_in_turn(nodes, lap)].relay(request);
+            let replies = nodes[group.relay_in_turn(nodes, turn)].relay(request);
             relayed = replies.take_until(sleep(INTERVAL / 2)).concat().await;
         }
         let settle = async |(place, member): (usize, NodeId)| {
@@ -67,6 +73,6 @@ impl Shards {
             };
             nodes[member].note_progress(answer);
         };
-        join_all(group.members.clone().enumerate().map(settle)).await;
+        join_all(members.enumerate().map(settle)).await;
     }
 }

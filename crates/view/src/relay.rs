@@ -102,7 +102,6 @@ impl<R: Relayable> Relayer<R> {
                 let now = Instant::now();
                 let took = if Some(answer.0) == own { MOST_LINGER } else { now - began };
                 deadline = deadline.min(now + took.clamp(LEAST_LINGER, MOST_LINGER));
- if calls.len() as u32 <= crate::knob("FEW", 0) && answers.len() + 1 >= 2 * calls.len() && Some(answer.0) != own { deadline = deadline.min(now + Duration::from_micros(crate::knob("GRACE", 500).into())); }
                 answers.push(answer);
             }
         }

@@ -2,7 +2,7 @@
 
 use crate::{
     Trust, Vetter,
-    groups::{Group, group_size},
+    groups::{Group, Shape},
     lookups::Lookups,
     pacing::{Repeats, Tail},
     shards::{FetchError, SMALL, Waits},
@@ -20,6 +20,7 @@ use foldhash::quality::FixedState;
 use futures::{Stream, stream};
 use parking_lot::Mutex;
 use std::{
+    cmp::Reverse,
     collections::HashSet,
     hash::{BuildHasher, RandomState},
     marker::PhantomData,
@@ -33,6 +34,8 @@ const SHUN: Duration = Duration::from_secs(2);
 /// Limits on how long a node gets before another is asked too.
 const LEAST_PATIENCE: Duration = Duration::from_millis(10);
 const MOST_PATIENCE: Duration = Duration::from_millis(250);
+/// A node lags for [`SHUN`] after it has kept more than this share of its last sixteen or so relayed requests waiting.
+const MOST_LATENESS: f32 = 0.15;
 /// Of questions about history, which clients can ask without limit.
 const LOOKUPS_IN_FLIGHT: usize = 32;
 
@@ -51,17 +54,18 @@ struct Health {
     shunned_until: Instant,
     /// What it said at its last poll, if it has had one.
     progress: Option<Option<Slot>>,
-    /// Since when it has had reads to relay, and has not replied.
-    owes_since: Option<Instant>,
-    relaying: Latency,
+    /// How many reads it has to relay, and since when it has given no reply.
+    owes: Option<(usize, Instant)>,
+    /// How long its replies have taken, if it has relayed.
+    relaying: Option<Latency>,
     lateness: f32,
- owed: u32,
+    /// Another copy is then read first. Unlike shunning, this is no sign of a fault.
     lags_until: Instant,
 }
 
 /// A moving average.
 #[derive(Default)]
-pub(crate) struct Latency(Duration);
+pub(crate) struct Latency(pub Duration);
 
 impl Latency {
     pub fn add(&mut self, sample: Duration) {
@@ -144,34 +148,37 @@ impl Replica {
         (health.progress == Some(None), health.shunned_until.max(now))
     }
 
-    pub fn owes_since(&self) -> Option<Instant> {
-        self.health.lock().owes_since
+    /// Least for the quickest that is free. One that is shunned, or has been silent for longer than `patience`, counts as
+    /// busier. It is not ruled out, or a few stalls would put all the load on the rest, and make those late too.
+    pub fn rank_as_relay(&self, patience: Duration, now: Instant) -> impl Ord + use<> {
+        let health = self.health.lock();
+        let (owed, since) = health.owes.unwrap_or((0, now));
+        let is_suspect = health.shunned_until > now || since + patience <= now;
+        let latency = health.relaying.as_ref().map_or(Duration::MAX, |latency| latency.0);
+        (owed + 3 * usize::from(is_suspect), Reverse(since), health.shunned_until.max(now), latency)
     }
 
     pub fn note_relaying(&self, now: Instant) {
-        self.health.lock().owed += 1; self.health.lock().owes_since.get_or_insert(now);
+        self.health.lock().owes.get_or_insert((0, now)).0 += 1;
     }
 
     pub fn note_relayed(&self, took: Duration) {
         let mut health = self.health.lock();
-        health.owed -= 1; health.owes_since = (health.owed > 0).then(Instant::now);
-        if health.relaying.0.is_zero() { health.relaying.0 = took } else { health.relaying.add(took) }
+        health.owes =
+            health.owes.filter(|(count, _)| *count > 1).map(|(count, _)| (count - 1, Instant::now()));
+        health.relaying.get_or_insert(Latency(took)).add(took);
     }
 
-    pub fn owed(&self) -> u32 { self.health.lock().owed }
- pub fn relaying(&self) -> Duration {
-        self.health.lock().relaying.0 * crate::knob("FAST", 1)
-    }
-
-    pub fn note_promptness(&self, is_late: bool, now: Instant) {
+    /// Notes whether its answer held up a relay's reply.
+    pub fn note_lateness(&self, is_late: bool) {
         let mut health = self.health.lock();
-        health.lateness += (f32::from(u8::from(is_late)) - health.lateness) / 16.0;
+        health.lateness += (f32::from(is_late) - health.lateness) / 16.0;
         if is_late && health.lateness * 100.0 > crate::knob("LATE", 15) as f32 {
-            health.lags_until = now + SHUN;
+            health.lags_until = Instant::now() + SHUN;
         }
     }
 
-    pub fn lags(&self, now: Instant) -> bool {
+    fn lags(&self, now: Instant) -> bool {
         self.health.lock().lags_until > now
     }
 
@@ -215,8 +222,8 @@ pub(crate) struct Replicas {
     pub placement: Arc<Placement>,
     pub nodes: Vec<Replica>,
     pub groups: Vec<Group>,
-    pub group_size: usize,
-    /// How many turns groups have had to be polled.
+    pub shape: Shape,
+    /// How many turns slices have had to be polled.
     pub polled: AtomicUsize,
     pub repeats: Mutex<Repeats>,
     /// Of relayed answers.
@@ -246,8 +253,10 @@ impl Replicas {
                 latency: Latency::default(),
                 shunned_until: Instant::now(),
                 progress: None,
-                owes_since: None,
- relaying: Latency::default(), lateness: 0.0, owed: 0, lags_until: Instant::now(),
+                owes: None,
+                relaying: None,
+                lateness: 0.0,
+                lags_until: Instant::now(),
             });
             nodes.push(Replica {
                 name: holder.name.clone(),
@@ -256,24 +265,25 @@ impl Replicas {
                 health,
             });
         }
-        let group_size = group_size(nodes.len());
-        let (seed, groups) =
-            (FixedState::with_seed(RandomState::new().hash_one(0)), nodes.len().div_ceil(group_size));
+        let is_builder = network.role() == Some(Role::Builder);
+        let shape = Shape::of(nodes.len(), is_builder);
+        // A standby shares the builder's relays, so that those have their connections when it takes over.
+        let seed = FixedState::with_seed(if shape.slices > 1 { 0 } else { RandomState::new().hash_one(0) });
         let copied = holders.iter().flatten().filter(|copies| copies.len() > 1);
         let serve_bulk = HashSet::from_iter(copied.map(|copies| copies[Duty::Bulk.turn(copies)]));
         let group = |first| {
-            let members = first..nodes.len().min(first + group_size);
-            Group::new(members, &serve_bulk, groups, seed.hash_one((first, 0)) as usize)
+            let members = first..nodes.len().min(first + shape.size);
+            Group::new(members, &serve_bulk, shape, seed.hash_one((first, 0)) as usize)
         };
         Self {
-            groups: (0..nodes.len()).step_by(group_size).map(group).collect(),
-            group_size,
+            groups: (0..nodes.len()).step_by(shape.size).map(group).collect(),
+            shape,
             nodes,
             polled: 0.into(),
             repeats: Repeats { restored_at: Instant::now() }.into(),
             tail: Tail(LEAST_PATIENCE).into(),
             seed,
-            is_builder: network.role() == Some(Role::Builder),
+            is_builder,
             lookups: Semaphore::new(LOOKUPS_IN_FLIGHT),
             lines: Lookups::default(),
             holders,
@@ -303,7 +313,8 @@ impl Replicas {
     pub fn choose(&self, shard: Shard, turn: usize, tried: &[NodeId], now: Instant) -> Option<NodeId> {
         let holders = self.holders(shard);
         let in_turn = holders.iter().cycle().skip(turn.checked_rem(holders.len())?).take(holders.len());
-        in_turn.copied().filter(|id| !tried.contains(id)).min_by_key(|id| (self.nodes[*id].reluctance(now), self.nodes[*id].lags(now)))
+        let rank = |id: &NodeId| (self.nodes[*id].reluctance(now), self.nodes[*id].lags(now));
+        in_turn.copied().filter(|id| !tried.contains(id)).min_by_key(rank)
     }
 
     /// One reader keeps to one copy of shards that have the same holders, which makes for fewer and fuller requests.
@@ -316,6 +327,6 @@ impl Replicas {
     /// The turn at which the copy with this duty comes first. Only a large cluster's copies have duties.
     pub fn turn_of(&self, duty: Duty, shard: Shard) -> Option<usize> {
         let copies = self.holders(shard);
-        (self.group_size > 1 && !copies.is_empty()).then(|| duty.turn(copies))
+        (self.shape.size > 1 && !copies.is_empty()).then(|| duty.turn(copies))
     }
 }
