@@ -3,7 +3,7 @@
 //! `reads [TX_A_SECOND] [BATCHES_A_SECOND] [STARVED_MACHINES] [MICROSECONDS_ONE_WAY] [MICROSECONDS_A_PACKET]`
 //!
 //! The clock is simulated, and steps by less than Tokio's tick, so timers are as late as real ones.
-//! `journal/reads-in-rounds.md` has the results.
+//! `journal/wide-groups.md` has the results.
 
 use alloy_primitives::{Address, U256};
 use bytes::Bytes;
@@ -197,7 +197,8 @@ fn start(starved: usize, one_way: Duration, packet: Duration) -> (Arc<World>, Sh
     let mut specs = specs(Role::Chain, NODES);
     for (id, spec) in specs.iter_mut().enumerate() {
         let chain = Chain::new((id / 8 + 1) as u8).unwrap();
-        (spec.port, spec.shards) = (id as u16, vec![Shard { chain, bits: 2, index: (id % 8 / 2) as u8 }]);
+        (spec.host, spec.port) = (spec.name.clone(), id as u16);
+        spec.shards = vec![Shard { chain, bits: 2, index: (id % 8 / 2) as u8 }];
     }
     let placement = watch::channel(Placement::of(&cluster(Params::default(), specs)).into()).1;
     let router = |id| {
@@ -225,10 +226,10 @@ async fn measure(world: &World, shards: &Shards, rate: f64, batches: f64) {
     let ask = async {
         let mut random = StdRng::from_rng(&mut rand::rng());
         let chains = WeightedIndex::new((0..64).map(|at| f64::from(at * 37 % 64 + 1).powf(-0.6))).unwrap();
-        
+
         world.wait(WARM_UP * 3 / 4, Duration::ZERO).await;
-let (mut sent, mut is_warm) = (Instant::now(), false);
- while began.elapsed() < WARM_UP + MEASURED {
+        let (mut sent, mut is_warm) = (Instant::now(), false);
+        while began.elapsed() < WARM_UP + MEASURED {
             world.wait(Duration::ZERO, Duration::from_secs_f64(1.0 / batches)).await;
             if began.elapsed() > WARM_UP && !std::mem::replace(&mut is_warm, true) {
                 world.state.lock().machines.iter_mut().for_each(|machine| machine.packets = 0);

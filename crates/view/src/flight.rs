@@ -104,8 +104,10 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
             reply = replies.next() => {
                 if let Some(relay) = owing.take() {
                     relay.note_relayed(started.elapsed());
-                    note_lateness(&owners, reply.as_deref().unwrap_or_default(), started.elapsed() > slow);
-                    if crate::knob("EARLY", 1) == 1 && reply.as_ref().is_some_and(|it| (1..=FEW_STRAGGLERS).contains(&open.len().saturating_sub(it.len()))) {
+                    let answers = reply.as_deref().unwrap_or_default();
+                    note_lateness(&owners, answers, started.elapsed() > slow);
+                    // The relay has waited for these already.
+                    if (answers.len() + 1..=answers.len() + FEW_STRAGGLERS).contains(&open.len()) {
                         in_tail.as_mut().reset(started);
                     }
                 }
@@ -126,8 +128,7 @@ async fn request(replicas: Arc<Replicas>, number: usize) {
             let late = Vec::from_iter(open.iter().flatten().cloned());
             // A few stragglers say nothing about the relay.
             match relay.filter(|_| late.len() > 1 && 2 * late.len() >= open.len()) {
-                Some(_) if owing.is_some() && crate::knob("NOSHUN", 1) == 1 => {}
- Some(relay) => relay.shun(),
+                Some(relay) => relay.shun(),
                 None => late.iter().for_each(|part| nodes[part.node].shun()),
             }
             for part in late {
@@ -155,8 +156,7 @@ fn note_lateness<T>(owners: &[&Replica], answers: &[(usize, T)], was_slow: bool)
 /// Asks other copies. Keys that join the paced ones add no request.
 fn hedge(replicas: &Arc<Replicas>, late: &[&Arc<Part>]) {
     let rest = late.iter().filter(|part| late.len() > FEW_STRAGGLERS || !hedge_directly(replicas, part));
-    if crate::knob("REQ", 1) == 0 { rest.count(); return; }
- ask(replicas, rest.flat_map(|part| part.keys.iter().cloned()), Urgency::Paced);
+    ask(replicas, rest.flat_map(|part| part.keys.iter().cloned()), Urgency::Paced);
 }
 
 /// Says whether the budget allowed it. It takes one round trip, and avoids both the relay and the owner, either of which

@@ -1,6 +1,6 @@
 //! Splits a large cluster's chain nodes into fixed groups, and says which member relays for each.
 //!
-//! A reader keeps to a few relays, and gives a request to the first that is free. So the connections in use are few and
+//! A reader keeps to a few relays, and gives a request to the quickest that is free. So the connections in use are few and
 //! busy, no relay has all the load, and one that stalls holds up only one request.
 
 use crate::{
@@ -14,13 +14,19 @@ use tokio::time::Instant;
 /// With no more nodes than this, each is a group by itself and nothing is relayed.
 const MOST_UNGROUPED: usize = 32;
 const MOST_SLICES: usize = 16;
-/// How many slices make a builder's group.
-const BUILDERS_SLICES: usize = 4;
+const RELAYS: usize = 3;
+/// Of machines. With few nodes keys gather only briefly anyway, and nodes that share cores have none to spare.
+const MOST_IN_NARROW_GROUPS: usize = 128;
+const WIDE_SLICES: usize = 4;
+const WIDE_RELAYS: usize = 16;
+const WIDE_FAN_OUT: usize = 10;
+/// Of a relayed answer's wait.
+const FIRST_GUESS: Duration = Duration::from_millis(4);
 
 /// How a reader divides the nodes. Neighbours go together: they share a machine, or hold the same shards.
 ///
 /// For the same number of requests, keys gather for less time in fewer groups. But each relay must then keep connections
-/// to more nodes. So only builders, whose reads receipts wait for, have groups of several slices.
+/// to more nodes. So only a large cluster's builders have wide groups, of several slices. See `journal/wide-groups.md`.
 #[derive(Clone, Copy)]
 pub(crate) struct Shape {
     pub groups: usize,
@@ -35,13 +41,18 @@ pub(crate) struct Shape {
 }
 
 impl Shape {
-    pub fn of(nodes: usize, is_builder: bool) -> Self {
-        let is_grouped = nodes > MOST_UNGROUPED;
-        let (slices, relays) = if is_grouped && is_builder { (BUILDERS_SLICES, 16) } else { (1, 3) };
-        let groups = if is_grouped { nodes.isqrt().min(MOST_SLICES).div_ceil(slices) } else { nodes.max(1) };
-        let size = nodes.div_ceil(groups).clamp(1, MAX_PARTS * slices);
-        let fan_out = if slices > 1 { (crate::knob("P", 12) as usize).max(size / 11) } else { size };
- Self { groups: nodes.div_ceil(size), size, slices, relays, fan_out }
+    pub fn of(nodes: usize, machines: usize, is_builder: bool) -> Self {
+        let is_wide = is_builder && machines > MOST_IN_NARROW_GROUPS;
+        let (slices, relays) = if is_wide { (WIDE_SLICES, WIDE_RELAYS) } else { (1, RELAYS) };
+        let groups =
+            if nodes > MOST_UNGROUPED { nodes.isqrt().min(MOST_SLICES).div_ceil(slices) } else { nodes };
+        let size = nodes.div_ceil(groups.max(1)).clamp(1, MAX_PARTS * slices);
+        let fan_out = if is_wide { WIDE_FAN_OUT.max(size / 12) } else { size };
+        Self { groups: nodes.div_ceil(size), size, slices, relays, fan_out }
+    }
+
+    pub fn is_wide(&self) -> bool {
+        self.slices > 1
     }
 }
 
@@ -63,7 +74,7 @@ impl Group {
         let mut preferred = Vec::from_iter(members.clone());
         preferred.rotate_left(seed % members.len());
         preferred.sort_by_key(|member| serve_bulk.contains(member));
-        Self { preferred, members, queue, shape, latency: Mutex::default() }
+        Self { preferred, members, queue, shape, latency: Latency(FIRST_GUESS).into() }
     }
 
     pub fn slice(&self, number: usize) -> Range<NodeId> {
@@ -108,10 +119,11 @@ mod tests {
 
     #[test]
     fn a_small_cluster_is_not_grouped_and_a_large_one_has_few_groups() {
-        assert!((1..=32).all(|nodes| [false, true].map(|it| Shape::of(nodes, it).size) == [1, 1]));
+        assert!((1..=32).all(|nodes| [false, true].map(|it| Shape::of(nodes, nodes, it).size) == [1, 1]));
         for nodes in 33..=4096_usize {
-            assert!((5..=16).contains(&Shape::of(nodes, false).groups), "{nodes} nodes");
-            assert!((2..=4).contains(&Shape::of(nodes, true).groups), "{nodes} nodes");
+            assert!((5..=16).contains(&Shape::of(nodes, nodes, false).groups), "{nodes} nodes");
+            assert!((3..=11).contains(&Shape::of(nodes, nodes, true).groups), "{nodes} nodes");
+            assert!(!Shape::of(nodes, 22, true).is_wide());
         }
     }
 }

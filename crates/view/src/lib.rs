@@ -41,13 +41,5 @@ pub use vetting::{Distrust, Lineage, Trust, Vetter};
 pub use view::{At, View};
 pub use wanted::Answers;
 
-pub(crate) fn knob(name: &'static str, default: u32) -> u32 {
-    thread_local!(static K: std::cell::RefCell<std::collections::HashMap<&'static str, u32>> = Default::default());
-    K.with(|k| {
-        *k.borrow_mut()
-            .entry(name)
-            .or_insert_with(|| std::env::var(name).map_or(default, |it| it.parse().unwrap()))
-    })
-}
 /// A key of one chain.
 pub type ChainKey = (flotilla_protocol::Chain, flotilla_protocol::Key);

@@ -21,12 +21,16 @@ const MAX_READ_WEIGHT: usize = PIECE_BYTES >> 10;
 pub(crate) const MAX_PARTS: usize = 256;
 /// For each [slice](Shape::slices) of a group. A request counts until its first reply, or until it is overdue.
 const IN_FLIGHT: usize = 4;
-/// How many paced requests a reader sends to relays in a second, at most.
-const RELAYED_A_SECOND: u32 = 4_500;
-/// The same if each node is asked directly. Half of them usually are, and none more often than once a tick.
-const DIRECT_A_SECOND: u32 = 12_000;
-/// Of Tokio's timers. A request that goes late by up to this much does not put off the next.
-const TICK: Duration = Duration::from_millis(1);
+/// How many requests a second one reader's paced reads may make chain nodes answer, all together.
+const REQUESTS_A_SECOND: u32 = 12_000;
+/// However few nodes there are, a group's paced requests are this far apart.
+const LEAST_GAP: Duration = Duration::from_millis(1);
+/// Nor are they further apart than this, even over that budget. Most transactions may have a cold key to wait for.
+const LONGEST_GAP: Duration = Duration::from_millis(4);
+/// [Wide](Shape::is_wide) groups have a budget for the reader's own requests instead.
+const WIDE_REQUESTS_A_SECOND: u32 = 4_500;
+/// How many of those a group may save up. While it would keep half of them, it asks owners directly.
+const MOST_SAVED: u32 = 10;
 /// One reader may repeat a request this often, after a burst of so many.
 const REPEAT_GAP: Duration = Duration::from_millis(1);
 const REPEAT_BURST: u32 = 128;
@@ -54,27 +58,14 @@ pub(crate) struct Queue {
     /// The newest of those has yet to take its parts.
     is_starting: bool,
     paced_from: Instant,
-    /// How far a paced request puts the next off.
-    gap: Duration,
     /// A task will look at it again at `paced_from`.
     pub has_timer: bool,
 }
 
 impl Queue {
     pub fn new(shape: Shape, now: Instant) -> Self {
-        let all = Duration::from_secs(shape.groups as u64);
-        let gap = if shape.size == 1 { TICK.max(all / DIRECT_A_SECOND) } else { all / RELAYED_A_SECOND };
         let (urgent, paced) = Default::default();
-        Self {
-            urgent,
-            paced,
-            shape,
-            in_flight: 0,
-            is_starting: false,
-            paced_from: now,
-            gap,
-            has_timer: false,
-        }
+        Self { urgent, paced, shape, in_flight: 0, is_starting: false, paced_from: now, has_timer: false }
     }
 
     pub fn push(&mut self, node: NodeId, wanted: Arc<Wanted>, urgency: Urgency) {
@@ -108,13 +99,31 @@ impl Queue {
         self.is_starting = false;
         let (mut parts, mut room) = (Vec::new(), MAX_READ_WEIGHT);
         self.urgent.fill(&mut parts, &mut room, self.shape.fan_out);
-        if now >= self.paced_from
-            && !self.paced.by_node.is_empty()
-            && self.paced.fill(&mut parts, &mut room, self.shape.fan_out)
-        {
-            self.paced_from = (self.paced_from + TICK).max(now) - TICK + self.gap;
+        if now >= self.paced_from && !self.paced.by_node.is_empty() {
+            // What is saved keeps a late timer from putting the next request off.
+            let saved = (now - self.paced_from).min(self.most_saved());
+            let may_go_directly =
+                saved >= self.most_saved() / 2 + self.gap(1) * self.paced.by_node.len() as u32;
+            let nodes = if may_go_directly && parts.is_empty() { 1 } else { self.shape.fan_out };
+            if self.paced.fill(&mut parts, &mut room, nodes) {
+                self.paced_from = now - saved + self.gap(parts.len());
+            }
         }
         parts
+    }
+
+    /// How far a paced request puts the next off.
+    fn gap(&self, parts: usize) -> Duration {
+        let all = Duration::from_secs(self.shape.groups as u64);
+        if self.shape.is_wide() {
+            all / WIDE_REQUESTS_A_SECOND
+        } else {
+            (all / REQUESTS_A_SECOND * parts as u32).clamp(LEAST_GAP, LONGEST_GAP)
+        }
+    }
+
+    fn most_saved(&self) -> Duration {
+        if self.shape.is_wide() { self.gap(1) * MOST_SAVED } else { Duration::ZERO }
     }
 
     pub fn end(&mut self) {

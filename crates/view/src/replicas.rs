@@ -173,7 +173,7 @@ impl Replica {
     pub fn note_lateness(&self, is_late: bool) {
         let mut health = self.health.lock();
         health.lateness += (f32::from(is_late) - health.lateness) / 16.0;
-        if is_late && health.lateness * 100.0 > crate::knob("LATE", 15) as f32 {
+        if is_late && health.lateness > MOST_LATENESS {
             health.lags_until = Instant::now() + SHUN;
         }
     }
@@ -266,9 +266,10 @@ impl Replicas {
             });
         }
         let is_builder = network.role() == Some(Role::Builder);
-        let shape = Shape::of(nodes.len(), is_builder);
+        let machines = HashSet::<_>::from_iter(placement.holders.iter().map(|holder| &holder.host)).len();
+        let shape = Shape::of(nodes.len(), machines, is_builder);
         // A standby shares the builder's relays, so that those have their connections when it takes over.
-        let seed = FixedState::with_seed(if shape.slices > 1 { 0 } else { RandomState::new().hash_one(0) });
+        let seed = FixedState::with_seed(if shape.is_wide() { 0 } else { RandomState::new().hash_one(0) });
         let copied = holders.iter().flatten().filter(|copies| copies.len() > 1);
         let serve_bulk = HashSet::from_iter(copied.map(|copies| copies[Duty::Bulk.turn(copies)]));
         let group = |first| {

@@ -45,6 +45,8 @@ enum Fault {
     Paused,
     /// It takes 100 ms over each request.
     Slow,
+    /// It takes 3 ms over each, which is never overdue.
+    Starved,
     /// It talks with the reader, but with no other node.
     CutFromPeers,
     CutFromReader,
@@ -138,6 +140,7 @@ impl Channel for Link {
                     pending().await
                 }
                 (_, Fault::Slow) => sleep(Duration::from_millis(100)).await,
+                (_, Fault::Starved) => sleep(millis(3)).await,
                 _ => {}
             }
             let answer =
@@ -163,9 +166,8 @@ impl World {
         self.faults.lock().get(&node).copied().unwrap_or_default()
     }
 
-    fn network(self: &Arc<Self>, from: usize) -> Network {
-        let role = Some(if from == READER { Role::Builder } else { Role::Chain });
-        let holder = Caller { name: format!("chain-{from}").into(), role };
+    fn network(self: &Arc<Self>, from: usize, role: Role) -> Network {
+        let holder = Caller { name: format!("chain-{from}").into(), role: Some(role) };
         Network::simulated(holder, Arc::new(Link { world: self.clone(), from, to: from }))
     }
 
@@ -264,11 +266,17 @@ impl Rig {
         Self::vetted(nodes, copies, |_| Vetter::default())
     }
 
+    /// The same for a reader that is no builder.
+    fn of_gateway(nodes: usize, copies: usize) -> Self {
+        let rig = Self::new(nodes, copies);
+        Self { shards: Shards::new(&rig.world.network(READER, Role::Gateway), &rig.cluster), ..rig }
+    }
+
     /// `vetter` gives each relay's, and the reader's.
     fn vetted(nodes: usize, copies: usize, vetter: impl Fn(usize) -> Vetter) -> Self {
         let mut specs = specs(Role::Chain, nodes);
         for (id, spec) in specs.iter_mut().enumerate() {
-            spec.port = id as u16;
+            (spec.host, spec.port) = (spec.name.clone(), id as u16);
             spec.shards = vec![Shard {
                 chain: CHAIN,
                 bits: (nodes / copies).ilog2() as u8,
@@ -293,11 +301,15 @@ impl Rig {
                 .route(async |_: Parts| Ok(Page::default()))
                 .route(move |_: Progress| std::future::ready(Ok(final_slot(id))));
             let placement = tokio::sync::watch::channel(flotilla_protocol::Placement::of(&cluster).into()).1;
-            add_relay_routes(router, &world.network(id), placement, vetter(id))
+            add_relay_routes(router, &world.network(id, Role::Chain), placement, vetter(id))
         };
         _ = world.routers.set(cluster.nodes.iter().enumerate().map(router).collect());
         let placement = tokio::sync::watch::channel(flotilla_protocol::Placement::of(&cluster).into()).1;
-        Self { shards: Shards::following(&world.network(READER), placement, vetter(READER)), world, cluster }
+        Self {
+            shards: Shards::following(&world.network(READER, Role::Builder), placement, vetter(READER)),
+            world,
+            cluster,
+        }
     }
 
     fn set(&self, node: usize, fault: Fault) {
@@ -377,7 +389,7 @@ async fn a_small_cluster_is_read_directly() {
 
 #[tokio::test(start_paused = true)]
 async fn with_512_nodes_a_round_or_a_poll_is_16_requests_and_a_lone_key_goes_directly() {
-    let rig = Rig::new(512, 2);
+    let rig = Rig::of_gateway(512, 2);
     assert_eq!(rig.read(keys(0..2000)).await.longest(), ONE_WAY * 4);
     assert_eq!(rig.reader_calls(), 16);
     assert_eq!(rig.shards.progress().await, Some(6));
@@ -397,26 +409,27 @@ async fn a_reader_keeps_to_one_copy_and_to_one_relay_in_each_group() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn polls_connect_three_relays_to_each_group_and_then_ask_few_nodes_at_a_time() {
-    let rig = Rig::new(512, 2);
-    let mut polls = rig.shards.watch_progress();
-    polls.by_ref().take(3).count().await;
-    let pairs: HashSet<_> = rig.calls().iter().map(|call| (call.from, call.to)).collect();
-    assert_eq!(pairs.len(), 3 * (16 + 512));
-    let mut asked = HashSet::new();
-    for _ in 0..8 {
-        assert_eq!(polls.next().await, Some(6));
-        let calls = rig.calls();
-        assert!(calls.len() == 2 + 64 && calls.iter().all(|call| pairs.contains(&(call.from, call.to))));
-        asked.extend(calls.iter().map(|call| call.to));
+async fn polls_connect_every_relay_to_its_group_and_then_ask_few_nodes_at_a_time() {
+    for (rig, groups, relays) in [(Rig::of_gateway(512, 2), 16, 3), (Rig::new(512, 2), 4, 16)] {
+        let mut polls = rig.shards.watch_progress();
+        polls.by_ref().take(relays).count().await;
+        let pairs: HashSet<_> = rig.calls().iter().map(|call| (call.from, call.to)).collect();
+        assert_eq!(pairs.len(), relays * (groups + 512));
+        let mut asked = HashSet::new();
+        for _ in 0..8 {
+            assert_eq!(polls.next().await, Some(6));
+            let calls = rig.calls();
+            assert!(calls.len() == 2 + 64 && calls.iter().all(|call| pairs.contains(&(call.from, call.to))));
+            asked.extend(calls.iter().map(|call| call.to));
+        }
+        assert_eq!(asked.len(), 512);
     }
-    assert_eq!(asked.len(), 512);
 }
 
 #[tokio::test(start_paused = true)]
 async fn paced_reads_go_at_once_when_few_and_keep_to_a_budget_when_many() {
     for (keys_a_ms, longest, most_calls) in
-        [(1, 6, 1_300), (14, 9, 13_000 + 4_000), (200, 9, 252 * (256 + 16))]
+        [(1, 2, 1_000), (14, 5, 14_000 + 4_000), (200, 11, 4_600 * (10 + 1))]
     {
         let rig = Rig::new(512, 2);
         let read = async |ms: u64| {
@@ -432,6 +445,54 @@ async fn paced_reads_go_at_once_when_few_and_keep_to_a_budget_when_many() {
             (join_all((0..1_000).map(read)).await.into_iter().max().unwrap(), rig.calls().len());
         assert!(wait <= millis(longest) && calls <= most_calls, "{wait:?}, {calls} calls");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_builders_relay_gets_ten_nodes_at_most_and_a_backlog_waits_for_the_window() {
+    let rig = Rig::new(512, 2);
+    let reads = [0..2_000, 2_000..4_000].map(|slots| rig.read(keys(slots)));
+    let (outcomes, ()) = tokio::join!(join_all(reads), async {
+        sleep(ONE_WAY * 2).await;
+        let calls = rig.calls();
+        let sent = Vec::from_iter(calls.iter().filter(|call| call.from == READER).map(|call| call.to));
+        assert_eq!([sent.len(), HashSet::<_>::from_iter(&sent).len()], [4 * 7; 2], "one for each relay");
+        assert!(sent.iter().all(|relay| calls.iter().filter(|call| call.from == *relay).count() <= 10));
+    });
+    assert!(outcomes.iter().all(|outcome| outcome.longest() == ONE_WAY * 4));
+    let reads = Vec::from_iter((10..20).map(|newest| rig.shards.read(0..=newest, keys(0..40_000)).count()));
+    rig.calls();
+    sleep(ONE_WAY).await;
+    assert_eq!(rig.reader_calls(), 4 * 16);
+    assert_eq!(join_all(reads).await.len(), 10);
+}
+
+/// Each is passed over for two seconds, so the last to stall must not get all the requests.
+#[tokio::test(start_paused = true)]
+async fn relays_that_have_all_been_late_still_share_the_load() {
+    let rig = Rig::new(512, 2);
+    (0..512).for_each(|node| rig.set(node, Fault::Slow));
+    rig.rounds(3, 2000).await;
+    rig.world.faults.lock().clear();
+    sleep(millis(500)).await;
+    rig.calls();
+    rig.read(keys(0..2000)).await.longest();
+    let relays =
+        Vec::from_iter(rig.calls().into_iter().filter(|call| call.method == RELAYED).map(|it| it.to));
+    assert!(relays.len() >= 26 && HashSet::<_>::from_iter(&relays).len() >= 16, "{relays:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_owner_that_is_always_a_little_late_is_seldom_asked() {
+    let rig = Rig::new(64, 2);
+    let relay = rig.relay_on_duty().await;
+    rig.read(keys(0..200)).await;
+    let owner = rig.calls().iter().rfind(|call| call.from == relay && call.to != relay).unwrap().to;
+    rig.set(owner, Fault::Starved);
+    let outcomes = rig.rounds(1000, 100).await;
+    assert!(outcomes.iter().all(|outcome| outcome.longest() <= millis(10)));
+    let delayed = outcomes.iter().filter(|outcome| outcome.longest() > ONE_WAY * 4).count();
+    assert!((1..=30).contains(&delayed), "{delayed}");
+    assert!(rig.shards.failing().is_empty());
 }
 
 /// The load is that of 512 nodes at 40,000 transactions a second, and each node stalls for 1.5% of the time.
@@ -568,8 +629,8 @@ async fn a_shard_with_no_good_copy_is_an_error_and_the_rest_of_its_group_is_read
 #[tokio::test(start_paused = true)]
 async fn whatever_the_faults_a_key_with_a_good_copy_is_read() {
     use Fault::*;
-    for seed in 0..40 {
-        let (rig, mut random) = (Rig::new(64, 2), StdRng::seed_from_u64(seed));
+    for (nodes, seed) in (0..40).map(|seed| (64, seed)).chain((30..40).map(|seed| (256, seed))) {
+        let (rig, mut random) = (Rig::new(nodes, 2), StdRng::seed_from_u64(seed));
         let faults = [Dead, Paused, Slow, CutFromPeers, CutFromReader, Behind, Short];
         let harm = async {
             for _ in 0..seed {
@@ -582,7 +643,7 @@ async fn whatever_the_faults_a_key_with_a_good_copy_is_read() {
         let (outcomes, ()) = tokio::join!(rig.rounds(30, 100), harm);
         let good = |node| matches!(rig.world.fault(node), None | Slow | CutFromPeers);
         for (key, error) in outcomes.iter().flat_map(|outcome| &outcome.failed) {
-            assert!(!(0..64).any(|node| rig.holds(node, key) && good(node)), "seed {seed}: {error}");
+            assert!(!(0..nodes).any(|node| rig.holds(node, key) && good(node)), "seed {seed}: {error}");
         }
     }
 }
@@ -590,7 +651,7 @@ async fn whatever_the_faults_a_key_with_a_good_copy_is_read() {
 #[tokio::test(start_paused = true)]
 async fn a_relay_refuses_too_much_and_answers_nothing_for_a_node_that_does_not_exist() {
     let rig = Rig::new(64, 2);
-    let relay = rig.world.network(READER).peer(&rig.cluster.nodes[0]);
+    let relay = rig.world.network(READER, Role::Builder).peer(&rig.cluster.nodes[0]);
     let ask = async |requests| relay.call(&Relay { placement: 0, requests }, millis(9000)).await.unwrap();
     rig.set(2, Fault::Paused);
     let first = ask(vec![(1, Progress), (64, Progress), (2, Progress)]).await.unwrap();
@@ -606,19 +667,20 @@ async fn a_relay_refuses_too_much_and_answers_nothing_for_a_node_that_does_not_e
 
 #[tokio::test(start_paused = true)]
 async fn when_every_node_is_slow_readers_learn_to_wait() {
-    let rig = Rig::new(64, 2);
-    (0..64).for_each(|node| rig.set(node, Fault::Slow));
-    assert!(rig.rounds(50, 100).await.iter().all(|outcome| outcome.failed.is_empty()));
-    rig.rounds(20, 100).await;
-    rig.calls();
-    assert_eq!(rig.read(keys(0..600)).await.longest(), millis(200) + ONE_WAY * 4);
-    assert_eq!(rig.reader_calls(), 8);
+    for (rig, requests) in [(Rig::new(64, 2), 8), (Rig::new(256, 2), 16)] {
+        (0..256).for_each(|node| rig.set(node, Fault::Slow));
+        assert!(rig.rounds(50, 100).await.iter().all(|outcome| outcome.failed.is_empty()));
+        rig.rounds(20, 100).await;
+        rig.calls();
+        assert_eq!(rig.read(keys(0..600)).await.longest(), millis(200) + ONE_WAY * 4);
+        assert_eq!(rig.reader_calls(), requests);
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn at_the_limit_nothing_goes_and_later_reads_join_one_request_for_each_group() {
     for (nodes, groups) in [(4, 4), (512, 16)] {
-        let rig = Rig::new(nodes, 1);
+        let rig = Rig::of_gateway(nodes, 1);
         let mut reads = Vec::new();
         for newest in 10..20 {
             reads.push(rig.shards.read(0..=newest, keys(0..600)).count());
@@ -635,7 +697,7 @@ async fn at_the_limit_nothing_goes_and_later_reads_join_one_request_for_each_gro
 #[tokio::test(start_paused = true)]
 async fn a_large_read_is_split_into_requests_of_at_most_4096_keys() {
     for (nodes, requests) in [(1, 10), (64, 16)] {
-        let rig = Rig::new(nodes, 1);
+        let rig = Rig::of_gateway(nodes, 1);
         rig.read(keys(0..40_000)).await.longest();
         assert_eq!(rig.reader_calls(), requests);
     }
