@@ -50,7 +50,7 @@ Nothing new is sent, so 0.6.0's relays serve as they are. Cells are a send's wai
 
 ## What lost
 
-These are in the three commits whose subjects end in "with switches". The first five rows are single runs, from before the ranking was mended.
+The first five are in fdb27ca6, b7414197 and 522c75a5. They are single runs, from before the ranking was mended.
 
 | Option | Verdict |
 |---|---|
