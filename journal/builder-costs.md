@@ -2,7 +2,7 @@
 
 ## The problem
 
-At full size the builder's machine took [62 µs a transaction](where-the-time-goes.md), a third of it in the kernel and tunnels. The aim was 40. **It is missed:** these changes save a few µs, and shorten a receipt's wait.
+At full size the builder's machine took [62 µs a transaction](where-the-time-goes.md), a third of it in the kernel and tunnels. The aim was 40. **It is missed:** these changes save about 2 µs by their own timers, and about half a millisecond of a receipt's wait.
 
 All figures are from five shared cores of a machine at a load average of 150 to 300, in the dev profile. The same build's CPU time varied by a tenth between runs. Nothing here ran on separate machines.
 
@@ -24,12 +24,20 @@ Each keeps every byte of a frame and of a share.
 
 | Change | Measured as | Before | After |
 |---|---|---|---|
-| **Helpers encode parts,** while frames go one at a time. One is woken for each 80 transactions, up to three | A frame's median encoding at 35,000 tx/s, ms. It includes the next row | 1.27, 1.17 | 0.99, 0.54 |
-| **A part's inputs are prefetched** in three passes: entries, then transactions and sheets, then their bytes and words | The same flat out, where frames have 1,300 and no helpers | 11.4, 13.4 | 9.3, 11.3 |
+| **Helpers encode parts,** while frames go one at a time. One is woken for each 80 transactions, up to three | A frame's median encoding at 35,000 tx/s, ms. It includes the next row | 1.27, 1.17, 1.12, 1.36, 1.42 | 0.99, 0.54, 0.85, 0.94, 0.93 |
+| **A part's inputs are prefetched** in three passes: entries, then transactions and sheets, then their bytes and words | The same flat out, where frames have 1,300 and no helpers | 11.4, 13.4, 16.0, 19.5 | 9.3, 11.3, 13.6, 14.0 |
 | **Shares are coded in vector registers** | Coding 90 KB, µs | About 130, from [39 KB](shares.md) | 17 |
 | | Rebuilding it, µs | About 230 | 20 for each missing share |
 
-The builder's whole CPU time was 56.8 and 50.9 µs before at 35,000, and 52.9 and 45.6 after. Flat out it was 32.7 and 36.1, and then 37.1 and 35.5. Both are within the noise.
+| The whole builder, in turns | Before | After |
+|---|---|---|
+| CPU at 35,000, µs | 56.8, 50.9, 53.5, 59.4, 58.0 | 52.9, 45.6, 58.1, 59.1, 58.3 |
+| The median wait there, ms | 20.9, 19.4, 17.7, 20.3, 24.4 | 23.8, 16.8, 19.8, 20.7, 25.0 |
+| CPU flat out, µs | 32.7, 36.1, 46.7, 44.7 | 37.1, 35.5, 41.7, 44.4 |
+
+**None of those differs by more than the noise.** The log shared the five cores, so helpers seldom found an idle one.
+
+Helpers at first encoded contended frames too. `bots.toml` then served less in four pairs of five, by 3 to 19%, and 13% more in the other. That may be noise, but the next frame wants the same threads. So a frame that had other uses for them is encoded on one. With that rule, two more pairs at 35,000 took 1.21 and 1.65 ms to encode before, and 0.65 and 0.56 after. Their median waits were 18.7 and 25.7 ms, and then 17.1 and 15.5.
 
 **Shares.** The library's code is a polynomial's values at 0, 1, 2 and so on, so Lagrange's formula gives any share with no matrix. Horner's rule over the factors' bits needs only shifts and XORs, which the compiler vectorises for any processor. The library's own `simd-accel` was not taken: it builds for Haswell, and checks nothing at run time.
 

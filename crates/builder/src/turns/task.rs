@@ -185,6 +185,7 @@ impl Task {
         let (frame, draft) = entered
             .map(|(written, (draft, usage))| (Made { written, entry: Entry { usage, summary } }, draft))
             .unzip();
+        let needs_helpers = engine.needs_helpers();
         report(Done {
             turn,
             spent,
@@ -196,12 +197,12 @@ impl Task {
             reserving: engine.reserving(),
             needs_slot: engine.needs_slot(),
             roughness: engine.roughness(),
-            needs_helpers: engine.needs_helpers(),
+            needs_helpers,
         });
         if let Some(draft) = draft {
-            draft.encode(faults, (plan.manner == Manner::Alone).then_some(engine), |encoded| {
-                _ = encoder.send(encoded)
-            });
+            // If this frame needed them, so will the next, which is about to begin.
+            let are_helpers_idle = plan.manner == Manner::Alone && !needs_helpers;
+            draft.encode(faults, are_helpers_idle.then_some(engine), |encoded| _ = encoder.send(encoded));
         }
     }
 }
