@@ -171,8 +171,11 @@ test("two attesters that object drop a true checkpoint", async () => {
 
 test("a builder that cannot read Ethereum takes payments only on the lease that it has saved", async (t) => {
   // The lease ends two delays and three hours after the last checkpoint that pays, and needs a new one that has waited out its delay.
-  await pass(2 * DELAY + 3 * 3600);
-  await eventually(refusesPayments);
+  await without(["relayer"], async () => {
+    const end = Number(await portal.read("postedAt", [await last()])) + 2 * DELAY + 3 * 3600;
+    await pass(end + 180 - Number((await ethereum.getBlock()).timestamp));
+    await eventually(refusesPayments);
+  });
   await eventually(async () => !(await portal.read("isPayable", [await last()])));
   await pass(DELAY);
   await eventually(takesPayments);

@@ -211,7 +211,8 @@ impl Loader<'_> {
                     let unrefused = &mut self.history.sends[index].unrefused;
                     *unrefused =
                         unrefused.saturating_add((!matches!(resend.outcome, Outcome::Refused(_))).into());
-                    if matches!(resend.outcome, Outcome::Unknown(_)) {
+                    let is_answer = |cause: &str| cause.starts_with("already executed");
+                    if matches!(&resend.outcome, Outcome::Unknown(cause) if !is_answer(cause)) {
                         self.history.unheard.insert((index as u32, resend.asked.gateway));
                     }
                     self.history.resends.push((index, resend));

@@ -7,7 +7,7 @@ use flotilla_protocol::{Rules, Slot};
 use rayon::prelude::*;
 
 /// The faults whose reorgs redo all that they revoke, and revoke only true results.
-const FAITHFUL_REORGS: [&str; 2] = ["reorg", "poison"];
+const FAITHFUL_REORGS: [&str; 3] = ["reorg", "poison", "new_branch"];
 
 pub fn check(case: Case<'_>, forks: &Forks) {
     let Case { history, ledger, tally, .. } = case;

@@ -51,7 +51,8 @@ impl Forks {
         for fork in self.0.iter().filter(|fork| fork.branch > at_start && history.covers(fork.slot + 1)) {
             let Fork { slot, branch, known_by, .. } = *fork;
             let causes = history.faults.iter().filter(|fault| fault.reorgs && fault.start <= known_by);
-            let (caused, vouches) = (causes.clone().count(), causes.filter(|it| it.kind == "vouch").count());
+            let vouches = causes.clone().filter(|it| ["vouch", "new_branch"].contains(&&*it.kind)).count();
+            let caused = causes.count();
             if reorgs_through(seen.range(at_start..=branch).copied(), vouches) > caused as u64 {
                 report!(
                     tally,

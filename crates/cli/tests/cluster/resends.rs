@@ -26,13 +26,16 @@ fn a_copy_that_joins_a_pending_send_shares_its_refusal_for_load() {
         }
     };
     // That refusal takes long enough for the others to join.
-    until("all are refused for the shard", || {
+    let forwarded = || cluster.node("gateway-0").metric("flotilla_gateway_forwarded_total").unwrap_or(0.0);
+    until("all are refused for the shard, as one send", || {
+        let before = forwarded();
         let errors = std::thread::scope(|threads| {
             [false, false, true]
                 .map(|resend| threads.spawn(move || send(resend)))
                 .map(|it| it.join().unwrap())
         });
-        errors.iter().all(|error| *error == (-32005, json!("shard_unavailable"))).then_some(())
+        let are_refused = errors.iter().all(|error| *error == (-32005, json!("shard_unavailable")));
+        (are_refused && forwarded() - before == 1.0).then_some(())
     });
 }
 

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use serde_json::json;
 use std::time::Duration;
 
-const INTERVAL: Duration = Duration::from_millis(100);
+const INTERVAL: Duration = Duration::from_millis(50);
 
 /// The samples are from all senders, so most were first sent through another gateway.
 pub fn sample(shared: &Shared, gateway: GatewayId) -> Result<(), HistoryError> {

@@ -18,13 +18,15 @@ fn a_burst_of_large_frames_waits_until_most_voters_can_be_sent_each_ones_shares(
         const FRAMES: u64 = 28;
         let (world, mut builder, logs) = quiet(dice, 3, 0).await;
         let shares = || logs.iter().map(|name| world.net.calls(name, "log.share")).sum::<u64>();
-        let (began, before) = (Instant::now(), shares());
+        let whole = || logs.iter().map(|name| world.net.calls(name, "log.put")).sum::<u64>();
+        let (began, before, whole_before) = (Instant::now(), shares(), whole());
         for _ in 0..FRAMES {
             builder.append(4 * MIB).await;
         }
         builder.appender.flush().await.unwrap();
         assert!(shares() - before >= 2 * FRAMES, "{} shares", shares() - before);
-        assert!(began.elapsed() < ATTEMPT_TIMEOUT, "{:?}", began.elapsed());
+        eprintln!("WHOLE {} {:?}", whole() - whole_before, began.elapsed());
+        assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
     });
 }
 

@@ -100,7 +100,7 @@ async fn next_leader_reorgs_after_a_vouch(dice: Dice, is_unheard: bool) -> bool 
     [vouched, patient].into_iter().for_each(|name| world.start(name));
     sleep(Duration::from_secs(6) + dice.millis(1000)).await;
     // One passes over the voter that is away, while the other hears it and needs no new branch.
-    tokio::spawn(world.vouch_at(std::slice::from_ref(vouched), &[away]));
+    let vouch = tokio::spawn(world.vouch_at(std::slice::from_ref(vouched), &[away]));
     sleep(dice.millis(6000)).await;
     world.calm();
     world.net.weather.lock().muted = is_unheard.then(|| (vouched.clone(), "log.status"));
@@ -108,6 +108,7 @@ async fn next_leader_reorgs_after_a_vouch(dice: Dice, is_unheard: bool) -> bool 
     world.wait_for("a leader", |_| true).await;
     world.net.weather.lock().cuts.clear();
     sleep(Duration::from_secs(3)).await;
+    assert!(vouch.await.unwrap().is_ok(), "the vouch lapsed");
     let before = world.wait_for("the leader", |_| true).await;
     world.cut_power(&before.leader.into());
     world.wait_for("another leader", |_| true).await.branch != before.branch

@@ -105,7 +105,10 @@ impl Nemesis<'_> {
     /// Explains the new branch of a log that may have lost receipts. Returns once that serves.
     pub(super) async fn note_new_branch(&self, start: Micros) {
         self.service().await;
-        let (kind, (target, node), applied) = ("vouch".into(), Default::default(), self.now());
+        if self.world.log.status().await.is_ok_and(|it| !it.may_have_gone_back()) {
+            run::abort("no-new-branch", "the log serves on its old branch".into());
+        }
+        let (kind, (target, node), applied) = ("new_branch".into(), Default::default(), self.now());
         let note = FaultNote { kind, target, node, start, applied, undone: None, reorgs: true };
         self.history.lock().push(Item::Fault(note));
     }
