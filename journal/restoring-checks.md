@@ -30,15 +30,19 @@ A review listed each test that became less strict between 0.5.0 and 0.6.0. A mod
 
 ## Checks that the fixes loosened
 
-Model testers who wrote none of the fixes read their changes to existing tests. These are looser than they were, and are not restored yet:
+A model reviewer who wrote none of the fixes read every change to an existing test, judge or promise since 0.6.0. It proposed these edits.
 
-| Test | What is looser |
-|---|---|
-| `doubt.rs`, `next_leader_reorgs_after_a_vouch` | Its vouch can lapse, and nothing checks that it took effect. |
-| `upgrade.rs` | It stamps 0.6.0's disks as originals, and so opens their journals before the node does. |
-| The `Backups` finale | It allows a new branch for copies, and does not demand one. |
-| `check`'s resends | A resend may share a pending send's refusal, as N1421 requires. Only half of the sampled ones ask for a receipt. A false -32010 is not caught. |
-| `cluster/resends.rs`, and the harness | The first no longer proves that a copy joined. The second retries -32011. |
-| `known-sizes`' pile-up and million-revoked | They demand no sign, and allow nine kinds of lateness. |
-| `backlog.rs`, a burst of large frames | It takes 842 ms, so its limit went from 500 ms to 2 s. Bodies that are sent again have no bound, and retries can meet its count of shares. |
-| `vetoes.mjs` | One attester may veto if it lacks the slot. A 5 h lease is judged after nearly 8 h. |
+| Test | What was looser | Now |
+|---|---|---|
+| The `Backups` and `Vouched` finales | Their new branch was optional, and its note let any redone result change. | The branch is demanded, and results must stay. |
+| `check`'s resends | Half as many asked for a receipt, and "already executed" excused a later refusal. | As many ask as before, and that answer excuses nothing. |
+| `backlog.rs`, a burst of 28 large frames | Its limit went from 500 ms to 2 s, and any number of bodies could be sent again. | 1 s and four bodies. In twelve seeds the worst took 842 ms, and sent two again. |
+| The cluster harness | It retried every -32011. | It retries none that is a refusal for load. |
+| `vetoes.mjs` | A lease of 5 h was judged after nearly 8 h. | It is judged 180 s after its end. |
+| `cluster/resends.rs` | Three separate refusals passed for a shared one. | Exactly one send must be forwarded. |
+| `doubt.rs` | Its vouch could lapse. | It must succeed. |
+| `cluster/exports.rs` | It no longer looked for the exports that were set aside. | It does. |
+
+It found these looser for a sound reason: `upgrade.rs` stamps 0.6.0's disks, since copies now begin a new branch. A resend may share a pending send's refusal (N1421). `known-sizes`' pile-up and million-revoked demand no sign, and allow the same lateness as before. In `vetoes.mjs`, one attester may veto if it lacks the slot. Two suites stop the relayer while an attester lags (N1781).
+
+No check catches a false "already executed", as none did in 0.6.0.

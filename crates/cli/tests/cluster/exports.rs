@@ -430,7 +430,7 @@ fn nothing_is_stored_above_exports_that_a_restore_may_have_given_up() {
     until("a later slot is exported", || {
         place.join(name_of(height + FIRST_BLOCK + 2)).exists().then_some(())
     });
-    assert!(place.join("exports/given-up").read_dir().unwrap().next().is_some(), "they are set aside");
+    until("they are set aside", || place.join("exports/given-up").read_dir().ok()?.next().map(drop));
     Running::start(audit, &rig.path("audit.log")).verifies(height + FIRST_BLOCK + 2);
 }
 

@@ -345,7 +345,9 @@ impl Gateway {
     fn send_within(&self, signed: &Signed, ms: Option<u32>) -> Result<Value, RpcFailure> {
         let send = |params| self.0.call(Some(signed.home), "eth_sendRawTransactionSync", params);
         match send(json!([signed.raw, ms])) {
-            Err(RpcFailure::Answered(error)) if error.code == -32010 || (error.code == -32011 && error.data["retryAfterMs"].is_null()) => {
+            Err(RpcFailure::Answered(error))
+                if error.code == -32010 || (error.code == -32011 && error.data["retryAfterMs"].is_null()) =>
+            {
                 send(json!([signed.raw, ms, {"resend": true}]))
             }
             answer => answer,

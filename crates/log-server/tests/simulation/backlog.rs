@@ -4,7 +4,7 @@ use crate::{
     bodies::{LARGE, SMALL, quiet},
     cut, for_seeds, seeds,
 };
-use flotilla_log::{client::ATTEMPT_TIMEOUT, messages::GetBody};
+use flotilla_log::messages::GetBody;
 use flotilla_net::Caller;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -25,7 +25,7 @@ fn a_burst_of_large_frames_waits_until_most_voters_can_be_sent_each_ones_shares(
         }
         builder.appender.flush().await.unwrap();
         assert!(shares() - before >= 2 * FRAMES, "{} shares", shares() - before);
-        eprintln!("WHOLE {} {:?}", whole() - whole_before, began.elapsed());
+        assert!(whole() - whole_before <= FRAMES / 7, "{} bodies went whole", whole() - whole_before);
         assert!(began.elapsed() < Duration::from_secs(1), "{:?}", began.elapsed());
     });
 }
