@@ -6,7 +6,7 @@ import { spawnSync } from "node:child_process";
 import { mkdtempSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after } from "node:test";
+import { after, test } from "node:test";
 import { keccak256, pad, toHex, zeroAddress } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { known } from "./known.mjs";
@@ -51,7 +51,7 @@ const lineOf = (address, fields = {}) => JSON.stringify({ balance: "9", nonce: 1
 const [ZONES, HOLDER] = [["north", "south", "west"], pad("0xa11ce", { size: 20 })];
 
 if (binary) {
-  known("N1334", "zones that differ only in case or spaces do not pass for three", async () => {
+  test("zones that differ only in case or spaces do not pass for three", async () => {
     /** @param {string[]} spellings */
     const isCalledSafe = (...spellings) => {
       const { dir, isTaken, said } = plan([...spellings, "south", "west"]);
@@ -60,7 +60,9 @@ if (binary) {
       return 2 * voters.filter((node) => /north/i.test(node)).length > voters.length;
     };
     assert.ok(!isCalledSafe("north", "north", "north"));
-    assert.ok(!isCalledSafe("north", "North", "north "), "N1334: most voters are in one zone, and it is called safe");
+    assert.ok(!isCalledSafe("north", "North", "north "), "most voters are in one zone, and it is called safe");
+    assert.match(plan(["north", "North", "south"]).said, /"north" for one machine and "North" for another/);
+    assert.match(plan(["north", " ", "south"]).said, /`zone` is blank/);
   });
 
   known("N1335", "targets.json follows a changed host while only the operator's key is at hand", async () => {
@@ -85,24 +87,24 @@ if (binary) {
     assert.ok(isTaken || /byte.order|BOM/.test(said), `N1344: ${said}`);
   });
 
-  known("N1332", "a state is not imported below the height that its dump names", async () => {
+  test("a state is not imported below the height that its dump names", async () => {
     const dump = JSON.stringify({ block: { number: toHex(900) }, best_block_number: 900, accounts: { [HOLDER]: { balance: "0x9" } } });
     taken(importAt(dump, 900));
     const { isTaken, said } = importAt(dump, 90);
-    assert.ok(!isTaken || /\b900\b/.test(said), "N1332: it was taken with no word of the dump's height");
+    assert.ok(!isTaken && /below block 900\b/.test(said), said);
   });
 
-  known("N1444", "an account with two balances is refused", async () => {
+  test("an account with two balances is refused", async () => {
     taken(importAt(`{"${HOLDER}": {"balance": "1"}}`));
-    assert.ok(!importAt(`{"${HOLDER}": {"balance": "1", "balance": "2"}}`).isTaken, "N1444: it was taken");
+    assert.ok(!importAt(`{"${HOLDER}": {"balance": "1", "balance": "2"}}`).isTaken, "it was taken");
   });
 
-  known("N1444", "so is a large contract's slot that is listed as set and as cleared", async () => {
+  test("so is a large contract's slot that is listed as set and as cleared", async () => {
     /** @param {number} length */
     const dump = (length) => `{"${HOLDER}": {"code": "0x00", "storage": {${Array.from({ length }, (_, slot) => `"${toHex(slot)}": "0x1", `).join("")}"0x7": "0x0"}}}`;
     taken(importAt(dump(7)));
     assert.ok(!importAt(dump(8)).isTaken);
-    assert.ok(!importAt(dump(150_000)).isTaken, "N1444: it was taken");
+    assert.ok(!importAt(dump(150_000)).isTaken, "it was taken");
   });
 
   known("N1302", "one refusal names every account that has storage, but no code and no nonce", async () => {

@@ -18,7 +18,10 @@ use flotilla_protocol::{
 use flotilla_trie::{Leaf, paths};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
-use std::collections::{BTreeSet, HashSet};
+use std::{
+    collections::{BTreeSet, HashSet},
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 /// Code that was among the last this many is not sorted again.
 const KNOWN_CODES: usize = 1 << 19;
@@ -166,16 +169,33 @@ impl<'a> Accounts<'a> {
             keep(&storage.held)?;
             return Ok(storage_root(hashed.into_iter().filter(|(_, word)| !word.is_zero())));
         }
-        self.pool.install(|| {
+        let has_zeros = AtomicBool::new(false);
+        let root_of = |takes_zeros: bool| {
             let hashed = Sorter::new(self.scratch);
             storage.for_each_chunk(|pairs| {
-                for (slot, word) in words(pairs) {
-                    hashed
-                        .add(Leaf { path: &keccak256(slot), value: &alloy_rlp::encode_fixed_size(&word) })?;
+                for [slot, word] in pairs {
+                    let word = U256::from_be_bytes(*word);
+                    if takes_zeros || !word.is_zero() {
+                        hashed.add(Leaf {
+                            path: &keccak256(slot),
+                            value: &alloy_rlp::encode_fixed_size(&word),
+                        })?;
+                    } else {
+                        has_zeros.store(true, Relaxed);
+                    }
                 }
-                keep(pairs)
+                Ok(())
             })?;
             roots::root(hashed, 0, |_| Error::Account(address, REPEATED_SLOT))
+        };
+        self.pool.install(|| {
+            storage.for_each_chunk(keep)?;
+            let root = root_of(false)?;
+            // The trie has no zeros, so it cannot show a slot that is listed both as set and as cleared.
+            if has_zeros.load(Relaxed) {
+                root_of(true)?;
+            }
+            Ok(root)
         })
     }
 }

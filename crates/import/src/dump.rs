@@ -10,7 +10,7 @@ use crate::{
 };
 use alloy_primitives::{Address, B256, Bytes, U64, U256};
 use serde::{
-    Deserializer,
+    Deserialize, Deserializer,
     de::{self, DeserializeSeed, IgnoredAny, MapAccess, Visitor},
 };
 use std::{
@@ -22,6 +22,8 @@ use std::{
 /// The parser holds a whole string, and a level for each open bracket.
 const LONGEST_RUN: usize = 16 << 20;
 const READ_BYTES: usize = 1 << 20;
+
+const FIELDS: &[&str] = &["balance", "nonce", "code", "storage", "codeHash", "root", "address", "key"];
 
 const NO_PREIMAGE: &str = "has an account with no address, so geth lacks its preimage. Dump from a node that ran with \
                            --cache.preimages from genesis on";
@@ -39,6 +41,8 @@ pub struct Dumped {
     /// A word of its storage that would be another number in decimal.
     pub ambiguous: Option<String>,
     address: Option<Address>,
+    /// Which of [`FIELDS`] it has had.
+    seen: [bool; FIELDS.len()],
 }
 
 /// What a dump says of itself.
@@ -47,6 +51,13 @@ pub struct Summary {
     pub root: Option<B256>,
     /// Whether it has one account a line. Only its root then shows that it is whole.
     pub is_lines: bool,
+    /// The block of which it is the state, if it is anvil's.
+    pub height: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct AnvilBlock {
+    number: U64,
 }
 
 pub struct Parser<'a> {
@@ -136,6 +147,11 @@ impl Reading<'_> {
         map: &mut M,
         account: &mut Dumped,
     ) -> Result<bool, M::Error> {
+        if let Some(nth) = FIELDS.iter().position(|field| *field == name)
+            && std::mem::replace(&mut account.seen[nth], true)
+        {
+            return Err(de::Error::duplicate_field(FIELDS[nth]));
+        }
         match name {
             "balance" => account.balance = map.next_value::<Balance>()?.0,
             "nonce" => account.nonce = map.next_value::<Option<U64>>()?.unwrap_or_default().to(),
@@ -162,7 +178,7 @@ impl Reading<'_> {
 }
 
 fn unknown<E: de::Error>(name: &str) -> E {
-    E::unknown_field(name, &["balance", "nonce", "code", "storage", "codeHash", "root", "address", "key"])
+    E::unknown_field(name, FIELDS)
 }
 
 /// A whole dump, its first line, or one account.
@@ -190,6 +206,14 @@ impl<'de> Visitor<'de> for Top<'_, '_> {
                 "accounts" | "alloc" if !reading.is_collected => {
                     (reading.is_collected, is_wrapped) = (true, true);
                     map.next_value_seed(Accounts(reading))?;
+                }
+                "block" | "best_block_number" => {
+                    let height = match &*name {
+                        "block" => map.next_value::<Option<AnvilBlock>>()?.map(|block| block.number),
+                        _ => map.next_value()?,
+                    };
+                    reading.summary.height = reading.summary.height.max(height.map(|it| it.to()));
+                    stray.get_or_insert(name);
                 }
                 "next" | "chainAlloc" => {
                     if map.next_value::<Option<IgnoredAny>>()?.is_some() {

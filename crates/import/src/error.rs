@@ -28,6 +28,8 @@ pub enum Error {
          left out the accounts whose preimages it lacks. If you edited it, add --edited"
     )]
     WrongRoot { named: B256, found: B256 },
+    #[error("--block is below block {0}, of which the dump is the state")]
+    BelowHeight(u64),
     #[error("cannot use the scratch directory: {0}")]
     Scratch(#[from] std::io::Error),
     #[error(transparent)]

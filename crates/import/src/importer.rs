@@ -148,6 +148,9 @@ impl Import<'_> {
     }
 
     fn check(&self, summary: &Summary, found: B256, tally: &Tally) -> Result<()> {
+        if let Some(height) = summary.height.filter(|height| self.block < *height) {
+            return Err(Error::BelowHeight(height));
+        }
         match summary.root {
             Some(named) if named == found => {}
             Some(named) if !self.is_edited => return Err(Error::WrongRoot { named, found }),

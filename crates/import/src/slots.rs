@@ -43,9 +43,9 @@ impl Slots {
     }
 
     /// Visits every pair once, on many threads.
-    pub fn for_each_chunk(self, visit: impl Fn(&[Pair]) -> Result<()> + Sync) -> Result<()> {
+    pub fn for_each_chunk(&self, visit: impl Fn(&[Pair]) -> Result<()> + Sync) -> Result<()> {
         visit(&self.held)?;
-        let Some((file, count)) = self.spilled else { return Ok(()) };
+        let Some((ref file, count)) = self.spilled else { return Ok(()) };
         (0..count.div_ceil(PAIRS_AT_ONCE)).into_par_iter().try_for_each(|number| {
             let first = number * PAIRS_AT_ONCE;
             let mut pairs = vec![Pair::default(); PAIRS_AT_ONCE.min(count - first) as usize];

@@ -36,7 +36,7 @@ pub fn read_machines(path: &Path) -> Result<Vec<Machine>> {
             !host.is_empty() && host.chars().all(is_name),
             "{file}: `host` {host:?} is not a host name or an IPv4 address"
         );
-        ensure!(hosts.insert(host), "{file}: `host` {host} is listed twice");
+        ensure!(hosts.insert(host.to_ascii_lowercase()), "{file}: `host` {host} is listed twice");
         ensure!(*cores > 0 && *memory_gib > 0, "{file}: `cores` and `memory_gib` of {host} must be above 0");
     }
     Ok(machines)
