@@ -676,7 +676,16 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1583: a redo of heavy calls took two to three times as long as their slots had](N1583-heavy-redo.md)
 - [N1620, N1628: Foundry takes a receipt for a sealed block (open)](N1620-foundry-meets-an-open-block.md)
 - [N1627: web3.py throws at every event of `flotilla_executedReceipts` (open)](N1627-web3py-cannot-read-the-receipt-feed.md)
-- [N1629: a follower that knows it is behind gives address lists and the fee as current (open)](N1629-stale-follower-lists-as-current.md)
+- [N1331: a history server whose stores had both stopped said that there was no more](N1331-frozen-history-says-it-is-current.md)
+- [N1332: `import` took a height below the dump's](N1332-import-below-the-dumps-height.md)
+- [N1334: `plan` took another spelling for another zone or host](N1334-plan-takes-spellings-for-zones.md)
+- [N1423: a feed of receipts began before its `fromBlock`](N1423-receipt-feed-starts-early.md)
+- [N1444: `import` took some things that were listed twice](N1444-import-takes-repeats.md)
+- [N1464: a history server showed given-up payments as final](N1464-history-serves-given-up-blocks.md)
+- [N1470 and N1471: a stale follower began feeds in the past, and kept silent sockets open](N1470-stale-follower-starts-in-the-past.md)
+- [N1580: the status page guessed why a deep crossing had failed](N1580-page-guesses-a-deep-failure.md)
+- [N1581: the status page said "Healthy." of what it could not see](N1581-page-calls-the-unseen-healthy.md)
+- [N1629: a follower that knew it was behind gave address lists and the fee as current](N1629-stale-follower-lists-as-current.md)
 - [N1647: after a long stop, attesters vetoed the checkpoint that they had just signed](N1647-true-checkpoint-vetoed-after-a-stop.md)
 - [N1649: replacing a bridged network's archive stops its checkpoints (open)](N1649-replaced-archive-stops-checkpoints.md)
 - [N1651: after final slots are given up, attesters that read an immutable copy never sign again (open)](N1651-immutable-copy-after-a-restore.md)

@@ -6,6 +6,7 @@ import { execFile } from "node:child_process";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { test } from "node:test";
 import { promisify } from "node:util";
 import { createWalletClient, fallback, http, pad, toHex } from "viem";
 import { known } from "./known.mjs";
@@ -89,19 +90,6 @@ asyncio.run(first_event())`;
     assert.equal(refusal, undefined, `N1313: ${refusal?.message}`);
   });
 
-  known("N1423", "a feed from a block that the node has not reached gives no earlier receipt", async (t) => {
-    const [{ address: from, sign }, socket] = [await newUser(1), await openSocket(socketUrl(1))];
-    t.after(socket.close);
-    const early = await socket.subscribe("flotilla_executedReceipts", { from, fromBlock: toHex(500) });
-    const all = await socket.subscribe("flotilla_executedReceipts", { from });
-    // The two feeds keep no order between them, so the second is given a long lead.
-    for (let nonce = 0; nonce < 200 && !early.length; nonce++) {
-      await rpc(1, "eth_sendRawTransactionSync", await sign(nonce));
-      await eventually(() => all.length > nonce);
-    }
-    assert.equal(early.length, 0, `N1423: it gave a receipt of block ${Number(early[0]?.blockNumber)}`);
-  });
-
   known("N1337", "a sender's call has the same gas with a new key and with a used one", async () => {
     // It logs, which 21,000 gas does not cover.
     const [to, { client }] = [await deployed(1, "5f5fa0"), await newUser(1)];
@@ -126,7 +114,7 @@ asyncio.run(first_event())`;
   });
 
   if (!noBrowser) {
-    known("N1580", "the status page names an invalid opcode that is two crossings deep", async (t) => {
+    test("the status page names an invalid opcode that is two crossings deep", async (t) => {
       const invalid = await deployed(3, "fe");
       // It passes its input on to the system contract, and reverts.
       const relay = await deployed(2, `365f5f375f5f365f5f61${SYSTEM.slice(-4)}5af15f5ffd`);
@@ -139,7 +127,7 @@ asyncio.run(first_event())`;
       await follow(transactionHash);
       const result = `${await page.getByRole("row", { name: /^chain 2 → 3/ }).getByRole("cell").last().textContent()}`;
       assert.match(result, /^failed/);
-      assert.match(result, /invalid opcode/, `N1580: ${result}`);
+      assert.match(result, /invalid opcode/, result);
     });
   }
 }

@@ -156,7 +156,7 @@ if (!skip) {
   });
 
   // It ends the cluster.
-  known("N1464", "a history server that runs on gives no receipt that a restore has given up", async (t) => {
+  test("a history server that runs on gives no receipt that a restore has given up", async (t) => {
     const { block: from } = await pay();
     await reached("finalized", BigInt(from + 2));
     const { hash, block } = await pay();
@@ -174,6 +174,6 @@ if (!skip) {
     assert.match(stdout + stderr, /LOST/);
     // By this it shows that it knows.
     await eventually(async () => (await payments()).error);
-    assert.ok(!(await receipt()).result, "N1464: it still gives that receipt");
+    assert.ok(!(await receipt()).result, "it still gives that receipt");
   });
 }

@@ -19,10 +19,10 @@ test("the status page", { skip: noBrowser || noOperator }, async (t) => {
   const follower = await open(t, (await follow(t, "some", GATEWAY, "--chains", "1,2")).base);
   const gateway = await open(t, GATEWAY);
 
-  await t.test("of a follower is healthy from one slot to the next", async () => {
-    await follower.health(/^Healthy/);
+  await t.test("of a follower raises no alarm from one slot to the next", async () => {
+    await follower.health(/^Following/);
     for (const end = Date.now() + 8_000; Date.now() < end; await sleep(100)) {
-      assert.deepEqual(await follower.page.locator("#health, #builder").allTextContents(), ["Healthy.", "–"]);
+      assert.deepEqual(await follower.page.locator("#health, #builder").allTextContents(), ["Following. Only a gateway can tell whether nodes are down.", "–"]);
     }
   });
 
@@ -65,7 +65,7 @@ test("the status page", { skip: noBrowser || noOperator }, async (t) => {
       assert.match(`${await follower.page.locator("#age").textContent()}`, /^Figures from \d\d s ago/);
       assert.equal(await follower.page.locator("main.stale").count(), 1);
     });
-    await follower.health(/^Healthy/);
+    await follower.health(/^Following/);
   });
 
   await t.test("is never healthy on a node that starts during a stall, and names the verifiers", async (inner) => {

@@ -106,3 +106,16 @@ test("a reorg removes receipts newest first, before their redo and its drops", {
   assert.deepEqual(heard, [live(first), live(second), live(second, 1, true), live(first, 1, true), live(won), live(redone)]);
   assert.deepEqual(sealed, [[first], [redone]]);
 });
+
+test("a feed from a block that is yet to come gives no earlier receipt", async (t) => {
+  const { address: from, sign } = await newUser(1);
+  const first = BigInt(await rpc(1, "eth_blockNumber")) + 6n;
+  const feed = await subscribe(t, socketUrl(1), EXECUTED, { from, fromBlock: toHex(first) });
+  let [nonce, receipt] = [0, await send(await sign(0))];
+  while (BigInt(receipt.blockNumber) < first) {
+    await reached("latest", BigInt(receipt.blockNumber));
+    receipt = await send(await sign(++nonce));
+  }
+  await eventually(() => feed.some(({ transactionHash }) => transactionHash === receipt.transactionHash));
+  assert.deepEqual(feed, [live(receipt)]);
+});

@@ -30,7 +30,7 @@ use crate::{
 };
 use alloy_primitives::{Address, B256};
 use fjall::{Guard, Keyspace, Slice};
-use flotilla_gateway::{FinalHeader, History, HistoryError, Listing, PaymentCache, SlotPayments};
+use flotilla_gateway::{FinalHeader, Freshness, History, HistoryError, Listing, PaymentCache, SlotPayments};
 use flotilla_protocol::{
     Chain, ChainSet, Key, Record, RecordHash, RecordHeader, Shard, Slot, Totals, Value, codec,
     genesis::GenesisState,
@@ -327,8 +327,8 @@ impl History for Store {
         self.scope.chains
     }
 
-    fn current_at(&self) -> Option<Instant> {
-        *self.current_at.lock()
+    fn freshness(&self) -> Freshness {
+        Freshness { current_at: *self.current_at.lock(), is_in_doubt: false }
     }
 
     fn header(&self, slot: Slot) -> Result<Option<FinalHeader>, HistoryError> {

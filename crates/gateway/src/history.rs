@@ -96,11 +96,20 @@ impl PaymentCache {
     }
 }
 
+/// What a [`History`] knows of itself.
+#[derive(Clone, Copy, Default)]
+pub struct Freshness {
+    /// The last moment of which it is known to have every final slot.
+    pub current_at: Option<Instant>,
+    /// A restore may have given up slots that it has announced.
+    pub is_in_doubt: bool,
+}
+
 /// Its methods may block. They are asked only about its chains, and about slots that it has announced.
 pub trait History: Send + Sync + 'static {
     fn chains(&self) -> ChainSet;
-    /// The last moment of which it is known to have every final slot. This one must not block.
-    fn current_at(&self) -> Option<Instant>;
+    /// This one must not block.
+    fn freshness(&self) -> Freshness;
     fn header(&self, slot: Slot) -> Result<Option<FinalHeader>, HistoryError>;
     fn parts(
         &self,

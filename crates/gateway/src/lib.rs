@@ -31,8 +31,8 @@ mod workers;
 
 pub use follow::Events;
 pub use history::{
-    Candidates, FinalHeader, History, HistoryError, Listing, LogSearch, Payment, PaymentCache, SlotPayments,
-    serve_history,
+    Candidates, FinalHeader, Freshness, History, HistoryError, Listing, LogSearch, Payment, PaymentCache,
+    SlotPayments, serve_history,
 };
 pub use methods::GenesisFiles;
 pub use rpc::serve_bounded;

@@ -2,7 +2,8 @@
 
 use alloy_primitives::Address;
 use flotilla_gateway::{
-    Candidates, FinalHeader, History, HistoryError, Listing, LogSearch, SlotPayments, serve_history,
+    Candidates, FinalHeader, Freshness, History, HistoryError, Listing, LogSearch, SlotPayments,
+    serve_history,
 };
 use flotilla_protocol::{
     Chain, ChainSet, Key, Params, RecordHeader, Slot, Value,
@@ -36,8 +37,8 @@ impl History for Empty {
         Params::default().all_chains()
     }
 
-    fn current_at(&self) -> Option<Instant> {
-        Some(Instant::now())
+    fn freshness(&self) -> Freshness {
+        Freshness { current_at: Some(Instant::now()), is_in_doubt: false }
     }
 
     fn header(&self, slot: Slot) -> Answer<Option<FinalHeader>> {

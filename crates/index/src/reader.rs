@@ -11,22 +11,19 @@ use crate::{
 use alloy_primitives::Address;
 use flotilla_archive::{Archive, ArchiveError};
 use flotilla_gateway::{
-    Candidates, FinalHeader, History, HistoryError, Listing, LogSearch, PaymentCache, SlotPayments,
+    Candidates, FinalHeader, Freshness, History, HistoryError, Listing, LogSearch, PaymentCache, SlotPayments,
 };
 use flotilla_protocol::{
-    Chain, ChainSet, Key, RecordHeader, Slot, SlotInfo, Totals, Value,
+    Chain, ChainSet, FINALITY_DEPTH, Key, Params, RecordHeader, Slot, SlotInfo, Totals, Value,
     rpc::shard::{Sighting, Sought, StoredPart},
 };
 use parking_lot::Mutex;
 use std::{
     convert::Infallible,
     ops::RangeInclusive,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     thread,
-    time::{Duration, Instant},
+    time::{Duration, Instant, UNIX_EPOCH},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -39,9 +36,10 @@ pub struct Reader {
     search: Search,
     archive: Archive,
     head: Mutex<Option<Origin>>,
-    /// Whether the archive had the head when it was last asked. A restore may have set that aside.
-    is_confirmed: AtomicBool,
-    current_at: Mutex<Option<Instant>>,
+    /// When the slot after the head should be final. From then on, stores that lack it may both have stopped.
+    next_due: Mutex<Option<Instant>>,
+    /// It is in doubt unless the archive had the head when it was last asked.
+    freshness: Mutex<Freshness>,
     payments: PaymentCache,
 }
 
@@ -54,9 +52,9 @@ enum Held {
 
 impl Reader {
     pub fn new(index: Index, archive: Archive) -> Self {
-        let (head, is_confirmed, current_at, payments) = Default::default();
+        let (head, next_due, freshness, payments) = Default::default();
         let index = Arc::new(index);
-        Self { search: Search::new(index.clone()), index, archive, head, is_confirmed, current_at, payments }
+        Self { search: Search::new(index.clone()), index, archive, head, next_due, freshness, payments }
     }
 
     /// Blocks until a slot that it has announced is given up.
@@ -84,7 +82,7 @@ impl Reader {
         let mut next = match known {
             Some(head) => {
                 let archived = self.archived_as(&head);
-                self.is_confirmed.store(archived.is_ok(), Relaxed);
+                self.freshness.lock().is_in_doubt = archived.is_err();
                 if let Err(Error::Unlike(block)) = archived {
                     return Err(Error::GivenUp(block));
                 }
@@ -97,7 +95,7 @@ impl Reader {
             let info = match self.held(next) {
                 Ok(Held::Both(info)) => info,
                 Ok(Held::Neither) => {
-                    *self.current_at.lock() = Some(asked_at);
+                    self.note_none_later(asked_at);
                     return Ok(());
                 }
                 Ok(Held::One) | Err(_) => match self.past_gap(next)? {
@@ -114,12 +112,22 @@ impl Reader {
                 };
             }
             (*self.head.lock(), next) = (Some(origin), origin.slot);
-            self.is_confirmed.store(true, Relaxed);
+            let age =
+                (UNIX_EPOCH + Duration::from_secs(info.header.env.timestamp)).elapsed().unwrap_or_default();
+            *self.next_due.lock() = next_due(&self.index.params, asked_at, age, known.is_some());
+            self.freshness.lock().is_in_doubt = false;
             if matches!(self.held(next + self.lag()), Ok(Held::Neither)) {
-                *self.current_at.lock() = Some(asked_at);
+                self.note_none_later(asked_at);
             }
             announce(info.header);
             next += 1;
+        }
+    }
+
+    fn note_none_later(&self, asked_at: Instant) {
+        let (due, mut freshness) = (*self.next_due.lock(), self.freshness.lock());
+        if !freshness.is_in_doubt {
+            freshness.current_at = freshness.current_at.max(due.min(Some(asked_at)));
         }
     }
 
@@ -201,13 +209,22 @@ impl Reader {
     }
 }
 
+/// A network seals on the clock, so each final slot is due a slot after the last. That one was `found_at` this `age`, by its
+/// timestamp. One that was seen to arrive may have waited as long as any can. One that was there already may have been for
+/// long, so it is taken to have become final as early as usual.
+fn next_due(params: &Params, found_at: Instant, age: Duration, has_arrived: bool) -> Option<Instant> {
+    let slots = |count: Slot| Duration::from_millis(params.slot_ms.saturating_mul(count));
+    let unfinal = if has_arrived { params.max_unfinal_slots } else { FINALITY_DEPTH };
+    (found_at + slots(1)).checked_sub(age.saturating_sub(slots(unfinal + 1)))
+}
+
 impl History for Reader {
     fn chains(&self) -> ChainSet {
         self.index.params.all_chains()
     }
 
-    fn current_at(&self) -> Option<Instant> {
-        self.current_at.lock().filter(|_| self.is_confirmed.load(Relaxed))
+    fn freshness(&self) -> Freshness {
+        *self.freshness.lock()
     }
 
     fn header(&self, slot: Slot) -> Result<Option<FinalHeader>, HistoryError> {
@@ -267,9 +284,24 @@ impl History for Reader {
     }
 
     fn payments(&self, slot: Slot) -> Result<Arc<SlotPayments>, HistoryError> {
-        if !self.is_confirmed.load(Relaxed) {
-            return Ok(self.read_payments(slot)?.into());
-        }
         Ok(self.payments.get_or_read(slot, || self.read_payments(slot))?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_next_slot_is_due_a_slot_after_one_that_came_in_time_and_is_overdue_after_an_old_one() {
+        let params = Params { slot_ms: 1_000, max_unfinal_slots: 30, ..Params::default() };
+        let start = Instant::now();
+        let due = |age, has_arrived| {
+            let due =
+                next_due(&params, start + Duration::from_secs(1_000), Duration::from_secs(age), has_arrived);
+            (due.unwrap() - start).as_secs()
+        };
+        assert_eq!([0, 5, 31, 32, 631].map(|age| due(age, true)), [1_001, 1_001, 1_001, 1_000, 401]);
+        assert_eq!([0, 5, 6, 31, 605].map(|age| due(age, false)), [1_001, 1_001, 1_000, 975, 401]);
     }
 }

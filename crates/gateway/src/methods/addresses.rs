@@ -1,7 +1,14 @@
 //! `flotilla_getTransactionsByAddress`, which only a follower or a history server has the index for.
 
 use super::{Api, Reply};
-use crate::{error::RpcError, history::Listing, limits, message::Params, mirror::Source, render::Json};
+use crate::{
+    error::RpcError,
+    history::Listing,
+    limits,
+    message::Params,
+    mirror::{Claim, Source},
+    render::Json,
+};
 use alloy_primitives::{Bytes, TxHash, U64};
 use flotilla_protocol::{Chain, ChainSet, codec};
 use serde::Deserialize;
@@ -34,9 +41,12 @@ impl Api {
         if !(1..=limits::LISTINGS).contains(&limit) {
             return Err(RpcError::InvalidParams(format!("`limit` must be from 1 to {}", limits::LISTINGS)));
         }
+        if cursor.is_none() {
+            self.mirror.source.check(Claim::Present)?;
+        }
         let slot = self.mirror.ledger()?.heights().finalized;
         let first = match cursor {
-            Some(cursor) => codec::decode(&cursor).ok().filter(|first: &Listing| first.slot <= slot),
+            Some(cursor) => codec::decode(&cursor).ok(),
             None => Chain::new(1).map(|chain| Listing {
                 hash: TxHash::ZERO,
                 chain,
@@ -45,8 +55,10 @@ impl Api {
                 rank: u32::MAX,
             }),
         };
-        let first = first
-            .ok_or_else(|| RpcError::invalid_params("the cursor is damaged, or ahead of this follower"))?;
+        let first = first.ok_or_else(|| RpcError::invalid_params("the cursor is damaged"))?;
+        if first.slot > slot {
+            return Err(RpcError::unavailable("the cursor is ahead: this node lacks its block"));
+        }
         let mut page =
             local.read(ChainSet::EMPTY, move |history| history.listings(address, &first, limit + 1)).await?;
         let cursor = page.get(limit).map(|next| Bytes::from(codec::encode(next)));

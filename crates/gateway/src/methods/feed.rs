@@ -13,7 +13,7 @@ use crate::{
     history::Candidates,
     ledger::{Cursor, Next, Offset, Reach, Step},
     limits,
-    mirror::Mirror,
+    mirror::{Claim, Mirror},
     render::Json,
 };
 use alloy_eips::BlockNumberOrTag;
@@ -125,6 +125,7 @@ impl Api {
     /// Where a filter or a subscription starts. For those, `latest` means what is sealed from now on.
     pub(super) async fn first_cursor(&self, from: BlockNumberOrTag) -> Result<Cursor, RpcError> {
         self.mirror.catch_up().await?;
+        self.mirror.source.check(Claim::of(from))?;
         self.cursor_before(if from.is_latest() { Slot::MAX } else { self.mirror.slot_of(from)? }).await
     }
 }

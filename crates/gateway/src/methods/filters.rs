@@ -12,6 +12,7 @@ use crate::{
     ledger::Cursor,
     limits,
     message::Params,
+    mirror::Claim,
     render::Json,
 };
 use alloy_eips::BlockNumberOrTag::Latest;
@@ -137,6 +138,9 @@ impl Api {
         let mut feed =
             Feed { watch: filter.watch.clone(), chains: ChainSet::only(filter.chain), cursor: passed.end };
         let changes = feed.poll(self, Slot::MAX, ReplySize::beside(params.or_default(1)?)).await?;
+        if changes.is_complete && changes.slots.is_empty() {
+            self.mirror.source.check(Claim::Present)?;
+        }
         *passed = passed.end..feed.cursor;
         Ok(Json::array(changes.into_items()))
     }

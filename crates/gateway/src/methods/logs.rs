@@ -14,7 +14,7 @@ use crate::{
     history::{Candidates, LogSearch},
     ledger::{Offset, Reach, Step},
     limits,
-    mirror::Source,
+    mirror::{Claim, Source},
     render::Array,
     workers::apart,
 };
@@ -88,6 +88,7 @@ impl Api {
         {
             return Err(reversed_range());
         }
+        self.mirror.source.check(Claim::of(from))?;
         self.mirror
             .resolve(if self.mirror.is_before_genesis(to) { BlockNumberOrTag::Earliest } else { to })
             .await?;

@@ -15,6 +15,7 @@ use crate::{
     error::RpcError,
     ledger::{Cursor, Offset, Reach},
     message::Params,
+    mirror::Claim,
     render::Json,
 };
 use alloy_primitives::Bytes;
@@ -39,7 +40,7 @@ impl Api {
         let source = &self.mirror.source;
         // A stale follower cannot tell whether there is more beyond its newest block.
         if heights.slot_of(source.meant_by(to)?) > heights.finalized {
-            source.check_current()?;
+            source.check(Claim::Present)?;
         }
         let final_before = |cursor: Cursor| self.cursor_before(cursor.slot.min(heights.finalized + 1));
         let begin = async |first, start| {

@@ -7,7 +7,7 @@ use crate::{
     error::RpcError,
     message::Params,
     mirror::Fate,
-    mirror::{Mirror, Source},
+    mirror::{Claim, Mirror, Source},
     render::Json,
 };
 use alloy_eips::BlockNumberOrTag;
@@ -68,7 +68,7 @@ impl Api {
             let age = (UNIX_EPOCH + Duration::from_secs(newest.timestamp)).elapsed().unwrap_or_default();
             status["sealedAgoMs"] = json!(age.as_millis());
             status["stall"] =
-                json!(progress.follower_stall(params, source.check_current().is_ok(), age, now));
+                json!(progress.follower_stall(params, source.check(Claim::Present).is_ok(), age, now));
             status["follows"] =
                 source.chains(params.all_chains()).iter().map(|chain| chain.id(params.chain_ids)).collect();
         }

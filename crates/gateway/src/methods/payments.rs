@@ -4,7 +4,13 @@ mod page;
 
 use super::{Api, Reply};
 use crate::{
-    clients::hold, error::RpcError, history::Payment, limits, message::Params, mirror::Source, render::Json,
+    clients::hold,
+    error::RpcError,
+    history::Payment,
+    limits,
+    message::Params,
+    mirror::{Claim, Source},
+    render::Json,
 };
 use alloy_eips::BlockNumberOrTag::{self, Earliest, Finalized};
 use alloy_primitives::{Address, Bytes, TxHash, U64, U256};
@@ -54,7 +60,7 @@ impl Api {
         }
         let start = match params.optional::<Bytes>(1)? {
             Some(bytes) => Cursor::decode(scope, &bytes)?,
-            None => Cursor::at(slot_of(from)),
+            None => Cursor::at(slot_of(mirror.source.meant_by(from)?)),
         };
         if let Some(read) = start.last_read().filter(|read| *read > newest) {
             let block = mirror.number(read);
@@ -81,7 +87,7 @@ impl Api {
         let Page { cursor, found, .. } = page;
         let has_ended = matches!(to, Earliest | BlockNumberOrTag::Number(_)) && cursor.slot > slot_of(to);
         // A stale node cannot tell whether there is more.
-        let is_in_doubt = !has_ended && mirror.source.check_current().is_err();
+        let is_in_doubt = !has_ended && mirror.source.check(Claim::Present).is_err();
         if is_in_doubt && cursor == start {
             return Err(RpcError::unavailable(format!(
                 "this node is behind the network, and has no block after {}",

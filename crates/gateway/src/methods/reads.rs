@@ -297,16 +297,11 @@ impl Api {
             "net_listening" => Ok(Json::of(&true)),
             "net_peerCount" | "eth_maxPriorityFeePerGas" => Ok(Json::quantity(0u8)),
             "eth_chainId" => Ok(Json::quantity(chain?.id(self.chain_ids()))),
-            "eth_syncing" => self
-                .mirror
-                .catch_up()
-                .await
-                .and(self.mirror.source.check_current())
-                .map(|()| Json::of(&false)),
+            "eth_syncing" => self.mirror.reach_present().await.map(|()| Json::of(&false)),
             "eth_config" => self.config(chain?),
             "eth_mining" => Ok(Json::of(&false)),
             "eth_coinbase" => {
-                self.mirror.catch_up().await?;
+                self.mirror.reach_present().await?;
                 Ok(Json::of(&self.mirror.params.coinbase_in(self.mirror.ledger()?.open_env())))
             }
             "eth_accounts" => Ok(Json::array([])),

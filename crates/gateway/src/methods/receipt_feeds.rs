@@ -88,6 +88,11 @@ impl ReceiptFilter {
         }
     }
 
+    pub fn first_number(&self) -> Option<u64> {
+        let Self::Executed(filter) = self else { return None };
+        filter.from_block?.as_number()
+    }
+
     fn matches(&self, Listed { to, transaction }: &Listed) -> bool {
         match self {
             Self::Sealed(filter) => filter.transaction_hashes.matches(&transaction.hash()),

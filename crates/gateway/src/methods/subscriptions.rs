@@ -19,7 +19,7 @@ use crate::{
     ledger::Reach,
     limits,
     message::{Params, notification},
-    mirror::Upheaval,
+    mirror::{Claim, Upheaval},
     render::Json,
 };
 use alloy_eips::BlockNumberOrTag::Latest;
@@ -154,6 +154,7 @@ impl Subscriptions {
                 ended = feed => ended,
                 Some(()) = OptionFuture::from(api.sender.as_ref().map(|sender| sender.cut_off())) =>
                     Err("this gateway is cut off from the settlement log"),
+                () = api.mirror.source.fallen_behind() => Err("this node is behind the network"),
             };
             _ = socket.send(Push::Broken(reason)).await;
         };
@@ -236,6 +237,8 @@ impl Api {
             return Err(RpcError::NoChain);
         }
         charge.try_grow(watch.as_ref().map_or(0, Watch::subscribed_bytes))?;
+        // Its silence will say that nothing has happened.
+        self.mirror.source.check(Claim::Present)?;
         let (mut chains, mut cursor) = (self.chains_at(url), self.first_cursor(from).await?);
         if let Some(Watch::Revisions(_, restarts)) = &mut watch {
             // Only its entry at home shows that a transaction was redone.

@@ -8,7 +8,7 @@ use super::{
     revisions::RevisionFilter,
 };
 use crate::{
-    block::{PlacedPart, SlotHeader},
+    block::{BlockRef, PlacedPart, SlotHeader},
     clients::{Charge, Connection},
     error::RpcError,
     ledger::{Offset, Reach, Step},
@@ -90,11 +90,21 @@ impl Watch {
         }
     }
 
+    /// A cursor begins no later than the node's open slot, and a reorg takes it back, so it passes blocks that nobody asked for.
+    fn covers(&self, block: &BlockRef) -> bool {
+        match self {
+            Self::Logs(query, _) => query.covers(block),
+            Self::Receipts(filter) => filter.first_number().is_none_or(|first| first <= block.number),
+            Self::Revisions(..) | Self::BlockHashes | Self::Headers | Self::Transactions { .. } => true,
+        }
+    }
+
     /// Whether it needs the parts of this stored block.
     pub fn reads(&self, header: &SlotHeader, chain: Chain) -> bool {
         let totals = header.totals(chain);
         match self {
-            Self::Logs(query, _) => totals.logs > 0 && query.covers(&header.block(chain)),
+            _ if !self.covers(&header.block(chain)) => false,
+            Self::Logs(..) => totals.logs > 0,
             Self::Transactions { .. } | Self::Receipts(_) => totals.listed > 0,
             Self::BlockHashes | Self::Headers | Self::Revisions(..) => false,
         }
@@ -140,21 +150,22 @@ impl Api {
         from: Offset,
     ) -> Result<Page, RpcError> {
         let mut items = Items::new(&Connection::current());
-        let first = step.groups_from(from).next().map(|group| group.parts[0].block);
+        let has_parts =
+            step.groups_from(from).next().is_some_and(|group| watch.covers(&group.parts[0].block));
         let sealed = chains.iter().next().zip(step.header.as_ref());
         match watch.clone() {
-            Watch::Logs(query, _) if first.is_some_and(|block| query.covers(&block)) => {
+            Watch::Logs(query, _) if has_parts => {
                 let cache = self.part_logs.clone();
                 return self.workers.run(move || query.page(&cache, &step, from, items)).await;
             }
             Watch::Revisions(filter, _) => {
                 return self.revisions(filter, step, from, items).await;
             }
-            Watch::Receipts(filter) if first.is_some() => {
+            Watch::Receipts(filter) if has_parts => {
                 let cache = self.part_receipts.clone();
                 return self.workers.run(move || filter.page(&cache, &step, from, items)).await;
             }
-            Watch::Transactions { in_full } if first.is_some() && !step.removed => {
+            Watch::Transactions { in_full } if has_parts && !step.removed => {
                 return self.workers.run(move || transactions(&step, from, in_full, items)).await;
             }
             Watch::BlockHashes => {

@@ -3,6 +3,7 @@
 //! A copy can be stale without knowing it. So any read that a later event could change begins with
 //! [`Mirror::catch_up`], which asks the log for its committed position and waits to reach it.
 
+mod freshness;
 mod history;
 mod parts;
 mod position;
@@ -13,6 +14,7 @@ mod source;
 mod state;
 mod transactions;
 
+pub use freshness::Claim;
 pub use source::Source;
 pub use state::State;
 pub use transactions::{Fate, Seen};
@@ -156,7 +158,7 @@ impl Mirror {
     pub fn advance(&self, newest: Arc<RecordHeader>) {
         let mut head = self.head.write();
         head.ledger.restart(newest.clone(), newest.child(newest.env.branch, 0));
-        head.progress.advance(self.source.check_current().is_ok(), Instant::now());
+        head.progress.advance(self.source.check(Claim::Present).is_ok(), Instant::now());
         head.caught_up = true;
         drop(head);
         self.position.set(Some(Reached::default()));
@@ -263,8 +265,16 @@ impl Mirror {
         self.position.catch_up().await
     }
 
+    /// For an answer about the newest state, from any kind of node.
+    pub async fn reach_present(&self) -> Result<(), RpcError> {
+        self.catch_up().await?;
+        self.source.check(Claim::Present)
+    }
+
     /// The follower waits for this guard, so hold it only to copy things out.
     pub fn ledger(&self) -> Result<MappedRwLockReadGuard<'_, Ledger>, RpcError> {
+        // Every read of a block begins here, whatever cache then has it.
+        self.source.check(Claim::Past)?;
         RwLockReadGuard::try_map(self.head.read(), |head| head.may_answer().then_some(&head.ledger))
             .map_err(|_| behind())
     }
@@ -284,7 +294,7 @@ impl Mirror {
 
     /// Enough for a new transaction in the open slot, and in the next that has the operator's newest settings.
     pub async fn gas_price(&self) -> Result<u64, RpcError> {
-        self.catch_up().await?;
+        self.reach_present().await?;
         let open = self.params.settings_in(self.ledger()?.open_env()).base_fee;
         Ok(self.head.read().settings.map_or(open, |newest| open.max(newest.base_fee)))
     }

@@ -1,6 +1,6 @@
 //! What the log's events say of the network's health. Ages are by this gateway's monotonic clock.
 
-use super::source::STALE;
+use super::freshness::STALE;
 use crate::ledger::Heights;
 use flotilla_protocol::{Event, FINALITY_DEPTH, Params, Shard, Slot, cluster::Role};
 use serde::Serialize;

@@ -1,10 +1,10 @@
 //! Where the final slots that the ledger does not hold come from.
 
+use super::Claim;
 use crate::{
     clients::hold,
     error::RpcError,
     history::{FinalHeader, History, HistoryError},
-    limits,
 };
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::Bytes;
@@ -15,9 +15,7 @@ use flotilla_protocol::{
 };
 use flotilla_view::{ChainKey, SharedView};
 use futures::future::try_join_all;
-use std::sync::Arc;
-
-pub(super) const STALE: &str = "this follower has not caught up with its gateway";
+use std::{sync::Arc, time::Instant};
 
 #[derive(Clone)]
 pub enum Source {
@@ -49,25 +47,26 @@ impl Source {
         if let Self::Cluster(_, view) = self { Some(view) } else { None }
     }
 
-    /// Fails for a local history that is stale. A cluster's reads [catch up](super::Mirror::catch_up) instead.
-    pub fn check_current(&self) -> Result<(), RpcError> {
-        match self {
-            Self::Local(local)
-                if local.0.current_at().is_none_or(|at| at.elapsed() > limits::HISTORY_LAG) =>
-            {
-                Err(RpcError::unavailable(format!(
-                    "{STALE}: ask for `finalized`, or the number of a block that it has"
-                )))
-            }
-            _ => Ok(()),
+    /// Fails for a local history that is not [fresh](super::freshness) enough.
+    pub fn check(&self, claim: Claim) -> Result<(), RpcError> {
+        let Self::Local(local) = self else { return Ok(()) };
+        Ok(local.0.freshness().allows(claim, Instant::now())?)
+    }
+
+    /// Returns once a local history is behind.
+    pub async fn fallen_behind(&self) {
+        let Self::Local(local) = self else { return std::future::pending().await };
+        while let Some(end) = local.0.freshness().lasts_until(Instant::now()) {
+            tokio::time::sleep_until(end.into()).await;
         }
     }
 
     /// On a local history, every tag of the head means its newest final block.
     pub fn meant_by(&self, tag: BlockNumberOrTag) -> Result<BlockNumberOrTag, RpcError> {
-        use BlockNumberOrTag::{Finalized, Latest, Pending, Safe};
-        match (self, tag) {
-            (Self::Local(_), Latest | Pending | Safe) => self.check_current().map(|()| Finalized),
+        match (self, Claim::of(tag)) {
+            (Self::Local(_), Claim::Present) => {
+                self.check(Claim::Present).map(|()| BlockNumberOrTag::Finalized)
+            }
             _ => Ok(tag),
         }
     }

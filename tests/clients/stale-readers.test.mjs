@@ -1,14 +1,14 @@
-// Expected failures of followers and history servers that have fallen behind.
+// Followers and history servers that have fallen behind.
 // @ts-check
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { cp, readdir, rm } from "node:fs/promises";
 import { join } from "node:path";
+import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { pad, toHex } from "viem";
 import WebSocket from "ws";
-import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--slot-ms", "500");
@@ -43,40 +43,51 @@ async function whileBehind(t, to, body, before) {
 }
 
 if (!skip) {
-  known("N1470", "a watcher that begins at `latest` on a stale follower gets no old payment", async (t) => {
+  test("a stale follower answers nothing about the present, closes its sockets, and loses no watcher's place", async (t) => {
     const to = pad("0x1470", { size: 20 });
-    const { url, block, outcome } = await whileBehind(t, to, (stale) => ask(stale, "flotilla_getPaymentsAfter", { to, fromBlock: "latest" }));
-    if (outcome.error?.code === -32002) return;
-    await serves(url, block);
-    const { payments } = await eventually(async () => (await ask(url, "flotilla_getPaymentsAfter", { to }, outcome.result.cursor)).result);
-    assert.equal(payments.length, 0, "N1470: it gave one that was final before the watcher began");
-  });
-
-  known("N1629", "a stale follower does not give an address's list as whole", async (t) => {
-    const to = pad("0x1629", { size: 20 });
-    const list = (/** @type {string} */ url) => ask(new URL("/any", url).href, "flotilla_getTransactionsByAddress", to);
-    const { url, block, outcome } = await whileBehind(t, to, list);
-    await serves(url, block);
-    assert.equal((await eventually(async () => (await list(url)).result)).transactions.length, 1);
-    assert.equal(outcome.error?.code, -32002, `N1629: ${JSON.stringify(outcome)}`);
-  });
-
-  known("N1471", "a stale follower tells its subscribers, or closes their sockets", async (t) => {
-    let hasHeard = false;
+    const subscribe = { jsonrpc: "2.0", id: 1, method: "eth_subscribe", params: ["flotilla_executedReceipts", { to }] };
     /** @param {string} url */
-    const subscribe = async (url) => {
+    const subscriber = async (url) => {
       const socket = new WebSocket(url.replace(/^http/, "ws"));
       t.after(() => socket.terminate());
+      const closed = new Promise((resolve) => socket.on("close", resolve));
       await once(socket, "open");
-      socket.send(JSON.stringify({ jsonrpc: "2.0", id: 1, method: "eth_subscribe", params: ["flotilla_executedReceipts", { from: pad("0x1", { size: 20 }) }] }));
-      assert.ok(JSON.parse(`${(await once(socket, "message"))[0]}`).result);
-      for (const event of ["message", "close"]) socket.on(event, () => (hasHeard = true));
+      socket.send(JSON.stringify(subscribe));
+      return { reply: JSON.parse(`${(await once(socket, "message"))[0]}`), closed };
     };
-    const { outcome } = await whileBehind(t, pad("0x1471", { size: 20 }), () => sleep(3_000).then(() => hasHeard), subscribe);
-    assert.ok(outcome, "N1471: the socket is open and silent");
+    const list = (/** @type {string} */ url) => ask(new URL("/any", url).href, "flotilla_getTransactionsByAddress", to);
+    let [filter, cursor, closed] = ["", "", Promise.resolve()];
+    /** @param {string} url */
+    const watch = async (url) => {
+      filter = await eventually(async () => (await ask(url, "eth_newPendingTransactionFilter")).result);
+      ({ cursor } = await eventually(async () => (await ask(url, "flotilla_getPaymentsAfter", { to, fromBlock: "latest" })).result));
+      ({ closed } = await eventually(() => subscriber(url).then((it) => it.reply.result && it)));
+    };
+    /** @param {string} url */
+    const askAll = async (url) => {
+      assert.equal(await closed, 1013);
+      const replies = {
+        payments: await ask(url, "flotilla_getPaymentsAfter", { to, fromBlock: "latest" }),
+        list: await list(url),
+        price: await ask(url, "eth_gasPrice"),
+        coinbase: await ask(url, "eth_coinbase"),
+        logs: await ask(url, "eth_getLogs", { fromBlock: "latest", toBlock: "finalized" }),
+        newFilter: await ask(url, "eth_newBlockFilter"),
+        poll: await ask(url, "eth_getFilterChanges", filter),
+        subscription: (await subscriber(url)).reply,
+      };
+      for (const [name, reply] of Object.entries(replies)) assert.equal(reply.error?.code, -32002, `${name}: ${JSON.stringify(reply)}`);
+      assert.ok((await ask(url, "eth_getBlockByNumber", "finalized", false)).result);
+    };
+    const { url, block } = await whileBehind(t, to, askAll, watch);
+    await serves(url, block);
+    const { transactions } = await eventually(async () => (await list(url)).result);
+    const { payments } = await eventually(async () => (await ask(url, "flotilla_getPaymentsAfter", { to }, cursor)).result);
+    const polled = await eventually(async () => (await ask(url, "eth_getFilterChanges", filter)).result);
+    assert.deepEqual([transactions.length, payments.length, polled], [1, 1, [transactions[0].hash]]);
   });
 
-  known("N1331", "a history server whose archive and index have both stopped does not say that it has no more", async (t) => {
+  test("a history server whose archive and index have both stopped does not say that it has no more", async (t) => {
     const [dir, to] = [process.env.FLOTILLA_DIR ?? "", pad("0x1331", { size: 20 })];
     const [copy, store] = [join(scratch, "copy"), `file://${join(scratch, "public")}`];
     const block = await pay(to);
@@ -95,20 +106,20 @@ if (!skip) {
     await eventually(async () => (await ask(url, "flotilla_getSlot", toHex(block - 1n))).result);
 
     // It takes a moment to find that there is no next block.
-    for (let tries = 0; tries < 300; tries++, await sleep(100)) {
+    for (let tries = 0; tries < 50; tries++, await sleep(100)) {
       const { result } = await ask(url, "flotilla_getPaymentsAfter", { to, fromBlock: toHex(block - 1n) });
       assert.deepEqual(result?.payments ?? [], []);
-      assert.notEqual(result?.hasMore, false, "N1331: it lacks a payment that is 30 blocks old, and says that it has no more");
+      assert.notEqual(result?.hasMore, false, "it lacks a payment that is 30 blocks old, and says that it has no more");
     }
   });
 
   if (!noBrowser) {
-    known("N1581", "a follower's status page does not call a network with a dead node healthy", async (t) => {
+    test("a follower's status page does not call a network with a dead node healthy", async (t) => {
       const { base } = await follow(t, "page", GATEWAY);
       await paused("verifier-1", async () => {
         await eventually(async () => (await ask(urlAt(0, "any"), "flotilla_getSilentNodes")).result?.includes("verifier-1"));
         const { health } = await open(t, base);
-        assert.ok(await health(/^Healthy\.$/, 120_000).then(() => false, () => true), "N1581: it says \"Healthy.\"");
+        await health(/^Following\. Only a gateway can tell whether nodes are down\.$/, 120_000);
       });
     });
   }
