@@ -76,7 +76,9 @@ test("a history server", { skip }, async (t) => {
 
   /** Gives the answer, which must be the same from both. @param {string} path @param {string} method @param {unknown[]} params */
   async function same(path, method, ...params) {
-    const [ours, theirs] = await Promise.all([server, follower].map((base) => ask(`${base}/${path}`, method, ...params)));
+    const onceCurrent = (/** @type {string} */ base) =>
+      eventually(() => ask(`${base}/${path}`, method, ...params).then((reply) => !/has not caught up/.test(reply.error?.message ?? "") && reply));
+    const [ours, theirs] = await Promise.all([server, follower].map(onceCurrent));
     for (const { result } of [ours, theirs]) delete result?.searchedThrough;
     assert.deepEqual([ours.error, theirs.error, ours.result], [undefined, undefined, theirs.result], JSON.stringify([path, method, params]));
     return ours.result;
@@ -118,6 +120,7 @@ test("a history server", { skip }, async (t) => {
     inner.after(socket.close);
     const filter = { fromBlock: "0x0", address: juggler.address, topics: [null, null, pad(PAYEES[1])] };
     const { logs } = (await ask(`${follower}/any`, "flotilla_getLogsAfter", { ...filter, toBlock: toHex(last) })).result;
+    await same("any", "eth_syncing");
     const items = await socket.subscribe("flotilla_executedLogs", filter, { checkpoints: true });
     await eventually(() => items.some(({ resumeFrom }) => Number(resumeFrom) > last));
     assert.deepEqual(items.filter(({ resumeFrom }) => !resumeFrom), logs);
@@ -156,16 +159,18 @@ test("a history server", { skip }, async (t) => {
   await t.test("names a merged file that is lost, until `index --from` has written it again", async () => {
     const newest = Number((await same("any", "eth_getTransactionReceipt", hashes.at(-1))).blockNumber);
     await eventually(() => runs().some((run) => run.last >= newest));
+    // With no indexer the server falls behind, and then gives no first page.
+    const { cursor } = await same("any", "flotilla_getTransactionsByAddress", PAYEES[0], { limit: 1 });
     await Promise.all(indexers.map(({ kill }) => kill()));
     for (const level of readdirSync(join(files, "merged"))) {
       for (const name of readdirSync(join(files, "merged", level)).filter((it) => it.endsWith(".parquet"))) rmSync(join(files, "merged", level, name));
     }
     server = await serve();
-    /** @type {[string, string, unknown][]} */
+    /** @type {[string, string, ...unknown[]][]} */
     const reads = [
       ["any", "eth_getTransactionReceipt", hashes[1]],
       ["chain/1", "eth_getLogs", { fromBlock: "0x0", toBlock: toHex(last), address: COIN_LOGGER }],
-      ["any", "flotilla_getTransactionsByAddress", PAYEES[0]],
+      ["any", "flotilla_getTransactionsByAddress", PAYEES[0], { cursor }],
     ];
     for (const [path, ...read] of reads) assert.match((await ask(`${server}/${path}`, ...read)).error?.message ?? "", /lacks block \d+\. `flotilla index --from/);
     await indexer("--from", "1");

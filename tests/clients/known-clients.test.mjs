@@ -16,7 +16,7 @@ await useOwnCluster("--chains", "3", "--slot-ms", "60000");
 const { createSender } = await import(join(import.meta.dirname, "../../sdk/src/index.mjs"));
 const { call, declaring, leg, system } = await import("./contracts.mjs");
 const { binary } = await import("./foundry.mjs");
-const { FAUCET, GATEWAY, SYSTEM, connect, eventually, httpUrl, newUser, rpc, socketUrl } = await import("./support.mjs");
+const { FAUCET, GATEWAY, SYSTEM, connect, httpUrl, newUser, rpc, socketUrl } = await import("./support.mjs");
 const { openSocket } = await import("./socket.mjs");
 const { paused, skip, urlAt } = await import("./tools/operator.mjs");
 const { open, skip: noBrowser } = await import("./tools/status-page.mjs");

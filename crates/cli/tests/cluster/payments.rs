@@ -119,12 +119,8 @@ fn each_payment_comes_once_through_crashes_and_no_bad_object_passes_for_an_empty
     // What a restore has set aside is not given from the cache either.
     rig.lose_records(busy);
     until("the server doubts its cache", || {
-        let mut watcher = Watcher::default();
-        watcher
-            .poll(&cold, last)
-            .and_then(|()| watcher.poll(&cold, last))
-            .err()
-            .filter(|_| watcher.rounds == [0])
+        let refusal = Watcher::default().poll(&cold, last).err();
+        refusal.filter(|error| error.to_string().contains("cannot find its newest block"))
     });
     drop(rig.server);
     let mut watcher = Watcher::default();
@@ -158,8 +154,11 @@ fn a_cursor_outlasts_a_restore_unless_that_gave_up_what_it_has_read() {
     let request =
         json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": [Address::with_last_byte(101)]});
     let any = format!("http://127.0.0.1:{}/any", server.ports.first);
-    let mut reply = ureq::post(any).content_type("application/json").send(request.to_string()).unwrap();
-    let list: Value = serde_json::from_str(&reply.body_mut().read_to_string().unwrap()).unwrap();
+    let list = until("the server is current", || {
+        let mut reply = ureq::post(&any).content_type("application/json").send(request.to_string()).unwrap();
+        let reply = reply.body_mut().read_to_string().unwrap();
+        (!reply.contains("has not caught up")).then(|| serde_json::from_str::<Value>(&reply).unwrap())
+    });
     let [listed] = &list["result"]["transactions"].as_array().unwrap()[..] else { panic!("{list}") };
     let receipt: Value =
         server.http.call(Some(OTHER), "eth_getTransactionReceipt", json!([listed["hash"]])).unwrap();
