@@ -15,6 +15,7 @@ mod leader;
 mod lineage;
 mod notices;
 pub mod objects;
+mod peak;
 mod placement;
 mod read;
 mod reconfigure;

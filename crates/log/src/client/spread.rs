@@ -1,9 +1,10 @@
 //! Sends a frame's [shares](crate::shares) to the voters, and waits for none of them.
 //!
 //! Each voter passes its share to all the others. Mirrors and followers get one share more than they need, and two voters
-//! cut the extracts, so nobody waits for any one voter. Those extra duties fall to the leader last.
+//! cut the extracts, so nobody waits for any one voter. Those extra duties fall last to voters that have lately been
+//! slow, and before those to the leader.
 
-use super::{LogClient, stores::Store};
+use super::{LogClient, peak::usual_limit, stores::Store};
 use crate::{
     messages::{Offer, PutBody, PutShare},
     shares::Share,
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use flotilla_probe::{Step, step};
 use flotilla_protocol::FrameHash;
 use std::sync::atomic::Ordering::Relaxed;
+use tokio::time::Instant;
 
 /// A smaller body goes whole to each voter, which saves a hop and four fifths of the calls.
 pub(super) const SMALLEST_CODED: usize = 12 << 10;
@@ -39,8 +41,12 @@ pub(super) fn spread(
     mirrors.retain(|store| store.is_usable());
     let (count, leader) = (voters.len(), log.0.leader.last_known());
     let leads = |store: &Store| store.address.name == leader.name();
+    let now = Instant::now();
+    let usual = usual_limit(voters.iter().map(|store| store.slowness(now)).collect(), CUTTERS);
     voters.rotate_left(turn % count);
-    voters.sort_by_cached_key(|store| (!store.is_responsive(), !store.has_room.load(Relaxed), leads(store)));
+    voters.sort_by_cached_key(|store| {
+        (!store.is_responsive(), !store.has_room.load(Relaxed), store.slowness(now) > usual, leads(store))
+    });
 
     step(Step::Reached(if is_coded { "coded shares" } else { "whole shares" }));
     let shares = match is_coded {

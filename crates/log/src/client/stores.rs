@@ -1,6 +1,6 @@
 //! The log's nodes as keepers of bodies, and reading from whichever of them answer.
 
-use super::budget::Budget;
+use super::{budget::Budget, peak::Peak};
 use crate::{
     ledger::{FrameRef, StoreAddress, StoreId},
     messages::{LogNodes, StoreError, StoreInfo},
@@ -57,6 +57,8 @@ pub struct Store {
     uploading: AtomicUsize,
     /// When it last acknowledged a share, or was sent one while it owed nothing.
     heard: Mutex<Instant>,
+    /// Of the waits for its acknowledgements.
+    peak: Mutex<Peak>,
     shunned_until: Mutex<Option<Instant>>,
 }
 
@@ -103,7 +105,9 @@ impl Store {
             store.uploading.fetch_sub(bytes, Relaxed);
             match &answer {
                 Ok(()) => {
-                    *store.heard.lock() = Instant::now();
+                    let now = Instant::now();
+                    *store.heard.lock() = now;
+                    store.peak.lock().note(now - sent, now);
                     store
                         .shunned_until
                         .lock()
@@ -118,6 +122,13 @@ impl Store {
     /// False if it has just failed, or owes acknowledgements and gives none.
     pub fn is_responsive(&self) -> bool {
         !self.is_suspect() && (self.uploading.load(Relaxed) == 0 || self.heard.lock().elapsed() <= SILENCE)
+    }
+
+    /// How long it has lately kept a share waiting, or does now.
+    pub(super) fn slowness(&self, now: Instant) -> Duration {
+        let silence =
+            if self.uploading.load(Relaxed) > 0 { now - *self.heard.lock() } else { Duration::ZERO };
+        self.peak.lock().at(now).max(silence)
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -234,6 +245,7 @@ impl Stores {
             retired: false.into(),
             uploading: 0.into(),
             heard: Instant::now().into(),
+            peak: Mutex::default(),
             shunned_until: Mutex::default(),
         })
     }
