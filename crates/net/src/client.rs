@@ -64,6 +64,7 @@ pub(crate) struct TlsTransport {
     revoked: Revoked,
     roster: Roster,
     connector: TlsConnector,
+    pub losses: crate::Losses,
     isolation: Isolation,
     pools: Mutex<HashMap<(String, String, u16), Arc<Pool>>>,
 }
@@ -83,6 +84,7 @@ impl TlsTransport {
             roster,
             connector: identity.client.clone().into(),
             isolation,
+            losses: Default::default(),
             pools: Mutex::default(),
         }
     }
@@ -104,6 +106,7 @@ impl Transport for TlsTransport {
                 mismatched: self.mismatched.clone(),
                 revoked: self.revoked.clone(),
                 connector: self.connector.clone(),
+                losses: self.losses.clone(),
                 isolation: self.isolation.clone(),
             }
             .into(),
@@ -203,6 +206,7 @@ struct Dialer {
     revoked: Revoked,
     roster: Roster,
     connector: TlsConnector,
+    losses: crate::Losses,
     isolation: Isolation,
 }
 

@@ -1,7 +1,7 @@
 //! Typed calls to other nodes.
 
 use crate::{
-    Alarm, Caller, ClusterVersion, Identity, MAX_MESSAGE_BYTES, Pushes, Refusal, Revoked, Roster,
+    Alarm, Caller, ClusterVersion, Identity, Losses, MAX_MESSAGE_BYTES, Pushes, Refusal, Revoked, Roster,
     Subscription, Tunnel, WallClock,
     client::{Mismatched, TlsTransport},
     isolation::Isolation,
@@ -96,6 +96,7 @@ pub struct Network {
     pub roster: Roster,
     pub version: ClusterVersion,
     pub clock: WallClock,
+    pub losses: Losses,
     /// For every task that the node cannot do without, and that nothing awaits.
     pub alarm: Alarm,
 }
@@ -113,6 +114,7 @@ impl Network {
         ));
         Self {
             holder: identity.holder.clone(),
+            losses: transport.losses.clone(),
             transport,
             identity: Some(identity),
             isolation,
@@ -130,6 +132,7 @@ impl Network {
         Self {
             holder,
             transport,
+            losses: Losses::default(),
             identity: None,
             isolation: Isolation::default(),
             mismatched: Mismatched::default(),

@@ -4,7 +4,7 @@
 //! name, then the body. Bodies are [`tagged`](crate::tagged). This framing and the encoding of a refusal
 //! never change, so any release can read why another turns it away.
 
-use crate::{CallError, Refusal, isolation::Isolation, traffic, tunnel::Stream};
+use crate::{CallError, Refusal, isolation::Isolation, losses::kernel, traffic, tunnel::Stream};
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 pub use flotilla_protocol::MAX_MESSAGE_BYTES;
 use flotilla_protocol::codec;
@@ -29,8 +29,13 @@ pub(crate) async fn dial(addresses: &[std::net::SocketAddr]) -> io::Result<Socke
 }
 
 pub(crate) fn socket(connection: TcpStream) -> io::Result<Socket> {
+    Ok(buffered(tuned(connection)?))
+}
+
+pub(crate) fn tuned(connection: TcpStream) -> io::Result<TcpStream> {
     connection.set_nodelay(true)?;
-    Ok(buffered(connection))
+    kernel::resend_soon(&connection);
+    Ok(connection)
 }
 
 /// Readies a connection for TLS, which would otherwise make a system call for every 4 KiB that it reads.

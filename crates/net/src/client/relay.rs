@@ -71,7 +71,14 @@ impl Dialer {
     }
 
     pub(super) async fn directly(&self, addresses: &[SocketAddr]) -> io::Result<Opened> {
-        self.shake_hands(|| wire::dial(addresses)).await
+        let dial = || async {
+            let stream = wire::tuned(tokio::net::TcpStream::connect(addresses).await?)?;
+            Ok(match self.role {
+                Some(Role::Gateway) => wire::buffered(self.losses.count(stream, self.to.role)),
+                _ => wire::buffered(stream),
+            })
+        };
+        self.shake_hands(dial).await
     }
 
     async fn through_any_voter(self: &Arc<Self>, addresses: &[SocketAddr]) -> Option<Opened> {
