@@ -4,12 +4,14 @@
 //!   and asks the log and the chain nodes for anything older.
 //! - `send` recovers signatures, batches transactions to the builder and holds them until they have an outcome.
 //! - `rpc` is the transport, `methods` the API, and `message` and `render` the JSON.
+//! - `aside` has a slow gateway's load balancer pass it over.
 //! - `clients` and `workers` share the gateway's memory and threads among connections.
 //!
 //! A gateway that only sends gets only headers and its own entries. `upstream` passes its reads on to a full one.
 //!
 //! A gateway stores nothing. Receipts come only from frames that the log has committed.
 
+mod aside;
 mod block;
 mod clients;
 mod error;
@@ -35,7 +37,7 @@ pub use history::{
     SlotPayments, serve_history,
 };
 pub use methods::GenesisFiles;
-pub use rpc::serve_bounded;
+pub use rpc::{readiness, serve_bounded};
 pub use send::fence_gateways;
 
 use flotilla_lanes::Tuning;
@@ -114,6 +116,7 @@ async fn serve(
     let api = Arc::new(methods::Api::new(mirror.clone(), Some(sender.clone()), workers, genesis, quotas));
     let followed = sender.followed.clone();
     let (clients, mut router) = (rpc::clients_beside(node.spec.cache_mib), mirror.fence.route(Router::new()));
+    router = sender.aside.clone().route(router);
     if !node.spec.sends_only {
         router = rpc::serve_tunnels(
             upstream::answer_senders(router, &mirror, sender.clone(), node.ready.clone()),

@@ -25,6 +25,9 @@ pub struct Args {
     /// A gateway's base URL, instead of those in DIR. May be repeated
     #[arg(long, value_name = "URL", value_parser = crate::gateway_url::parse)]
     gateway: Vec<String>,
+    /// Act as a load balancer too: check each gateway's /ready four times a second, and send around one that fails
+    #[arg(long)]
+    balanced: bool,
     /// Where the history goes [default: DIR/history, or ./history]
     #[arg(long, value_name = "FOLDER")]
     history: Option<PathBuf>,
@@ -117,6 +120,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     options.history = args.history.unwrap_or(options.history);
     options.threads = args.threads;
+    options.is_balanced = args.balanced;
     options.start_at = args.start_at.map(|seconds| UNIX_EPOCH + Duration::from_secs(seconds.into()));
     eprintln!("recording the history in {}", options.history.display());
     tokio::select! {

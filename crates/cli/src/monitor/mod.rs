@@ -4,7 +4,7 @@ mod catalogue;
 mod disks;
 
 use anyhow::{Context, Result};
-use axum::{Router, http::StatusCode, routing::get};
+use axum::{Router, routing::get};
 use flotilla_log::Release;
 use flotilla_net::{Node, listen_ip};
 use flotilla_protocol::cluster::NodeSpec;
@@ -50,22 +50,10 @@ pub async fn serve(node: &Node, recorder: PrometheusHandle) -> Result<()> {
         .with_context(|| format!("cannot listen on port {port}"))?;
     disks::watch(node)?;
     let (ready, scraped) = (node.ready.clone(), recorder.clone());
-    let readiness = move || async move {
-        match ready.ask().await {
-            Ok(()) => {
-                let notice = ready.notice().map_or_else(String::new, |notice| format!(", but {notice}"));
-                (StatusCode::OK, format!("ready{notice}\n"))
-            }
-            Err(reason) => {
-                let reason = reason.map_or_else(String::new, |reason| format!(": {reason}"));
-                (StatusCode::SERVICE_UNAVAILABLE, format!("not ready{reason}\n"))
-            }
-        }
-    };
     let routes = Router::new()
         .route("/metrics", get(move || async move { scraped.render() }))
         .route("/health", get(async || "ok\n"))
-        .route("/ready", get(readiness));
+        .route("/ready", get(move || flotilla_gateway::readiness(ready.clone())));
     let upkeep = async {
         loop {
             metrics::gauge!("flotilla_node_ready").set(u8::from(node.ready.get()));

@@ -79,7 +79,7 @@ pub type Reply = Result<Json, RpcError>;
 pub struct Api {
     mirror: Arc<Mirror>,
     /// A follower has none.
-    sender: Option<Arc<Sender>>,
+    pub sender: Option<Arc<Sender>>,
     pub workers: Workers,
     genesis: Option<GenesisFiles>,
     pub quotas: Quotas,

@@ -5,6 +5,7 @@
 //! | `/chain/<n>` | Everything, for chain `n`. |
 //! | `/any` | Sends for any chain, and the methods that need none. |
 //! | `/` | The status page. |
+//! | `/ready` | For load balancers. |
 
 mod backlog;
 mod batch;
@@ -104,7 +105,15 @@ pub async fn serve_on(
     api: Arc<Api>,
 ) -> Infallible {
     let rpc = post(over_http).get(over_socket);
-    let router = Router::new()
+    let checked = ready.clone();
+    // A server of history has no conditions.
+    let router = match api.sender.is_some() {
+        true => Router::new().route("/ready", get(move || readiness(checked.clone()))),
+        false => Router::new(),
+    };
+    let aside = api.sender.as_ref().map(|sender| sender.aside.clone());
+    let is_leaving = move || ready.is_stopping() || aside.as_ref().is_some_and(|it| it.sheds_connections());
+    let router = router
         .route("/", get(Html(include_str!("status.html"))).post(async || no_such_chain("")))
         .route("/any", rpc.clone())
         .route("/chain/{number}", rpc.clone())
@@ -112,9 +121,24 @@ pub async fn serve_on(
         .layer(RequestDecompressionLayer::new())
         .layer(compression::layer())
         .layer(CorsLayer::permissive())
-        .layer(MapResponseLayer::new(move |response| close_if(ready.is_stopping(), response)))
+        .layer(MapResponseLayer::new(move |response| close_if(is_leaving(), response)))
         .with_state(api);
     listener::serve(listener, clients, router).await
+}
+
+/// Any node's `/ready`.
+pub async fn readiness(ready: flotilla_net::Ready) -> (StatusCode, String) {
+    match (ready.ask().await, ready.notice()) {
+        (Ok(()), None) => (StatusCode::OK, "ready\n".into()),
+        (Ok(()), Some(notice)) => {
+            let status = if ready.is_aside() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
+            (status, format!("ready, but {notice}\n"))
+        }
+        (Err(reason), _) => {
+            let reason = reason.map_or_else(String::new, |reason| format!(": {reason}"));
+            (StatusCode::SERVICE_UNAVAILABLE, format!("not ready{reason}\n"))
+        }
+    }
 }
 
 /// Has an HTTP client connect again for its next request, which a load balancer can then give to another gateway.

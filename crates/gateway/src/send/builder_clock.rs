@@ -11,11 +11,13 @@ pub struct BuilderClock(Option<(Instant, Instant)>);
 
 impl BuilderClock {
     /// The clock showed `reading` before `now`. The quickest reading counts, so a slow one changes little.
-    pub fn note(&mut self, reading: Duration, now: Instant) {
+    /// Gives how much slower this one was.
+    pub fn note(&mut self, reading: Duration, now: Instant) -> Duration {
         if let Some(latest) = now.checked_sub(reading) {
             let known = self.0.map(|(zero, at)| zero + now.saturating_duration_since(at) / DRIFT);
             self.0 = Some((known.map_or(latest, |zero| zero.min(latest)), now));
         }
+        self.at(now).unwrap_or_default().saturating_sub(reading)
     }
 
     pub fn at(&self, time: Instant) -> Option<Duration> {

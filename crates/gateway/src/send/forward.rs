@@ -4,6 +4,7 @@
 //! so what is still pending then is exactly what that builder did not publish.
 
 use super::{Sender, builder_clock::BuilderClock};
+use crate::aside::Sign;
 use flotilla_net::{OrderedStream, Peer, Signal};
 use flotilla_protocol::{
     Epoch, Lease,
@@ -86,7 +87,7 @@ impl Sender {
             let (now, is_first) = (Instant::now(), heard.clock.at(Instant::now()).is_none());
             for message in [first].into_iter().chain(std::iter::from_fn(|| stream.take())) {
                 match message {
-                    Down::Pulse(reading) => heard.clock.note(reading, now),
+                    Down::Pulse(reading) => self.aside.note(Sign::Pulse, heard.clock.note(reading, now)),
                     Down::State(pressure) => heard.pressure = Some(pressure),
                     Down::Refused(refused) => refusals.push(self.pass_on(epoch, refused)),
                 }

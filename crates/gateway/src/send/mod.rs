@@ -36,7 +36,13 @@ pub use screen::Shed;
 pub use target::Target;
 
 use crate::{
-    block::PlacedPart, error::RpcError, limits, mirror::Mirror, receipt::HomeReceipt, upstream::Upstream,
+    aside::{Aside, Sign},
+    block::PlacedPart,
+    error::RpcError,
+    limits,
+    mirror::Mirror,
+    receipt::HomeReceipt,
+    upstream::Upstream,
 };
 use alloy_primitives::{Bytes, TxHash};
 use confirm::Unconfirmed;
@@ -95,6 +101,7 @@ pub struct Sender {
     answering: Arc<()>,
     recovery: recover::Threads,
     lag: Lag,
+    pub aside: Arc<Aside>,
     pub steady: Steady,
     /// Sweeps since the log's last event.
     silent_sweeps: AtomicU32,
@@ -131,6 +138,7 @@ impl Sender {
             screen: Default::default(),
             followed: LogClient::of(&node),
             unconfirmed: Unconfirmed::default(),
+            aside: Aside::new(node.clone()).into(),
             conditions: node.ready.require(["log", "lag", "builder"]),
             node,
             mirror,
@@ -159,6 +167,8 @@ impl Sender {
         if let Some(upstream) = self.upstream.clone() {
             tasks.spawn(async move { upstream.run().await });
         }
+        let aside = self.aside.clone();
+        tasks.spawn(async move { aside.run().await });
         tasks.spawn(self.sweep());
         match tasks.join_next().await.expect("tasks were spawned") {
             Err(stopped) => std::panic::resume_unwind(stopped.into_panic()),
@@ -311,7 +321,17 @@ impl Sender {
     }
 
     async fn watch_lag(self: Arc<Self>) -> Infallible {
-        self.lag.watch(|| async { Some(self.mirror.reach(self.ask_log().await?.index)) }).await
+        let this = &*self;
+        let ask = || async move {
+            let asked = Instant::now();
+            let (index, answered) = (this.ask_log().await?.index, Instant::now());
+            this.aside.note_round_trip(answered - asked);
+            Some(async move {
+                this.mirror.reach(index).await;
+                this.aside.note(Sign::Follower, answered.elapsed());
+            })
+        };
+        self.lag.watch(ask).await
     }
 
     async fn confirm(self: Arc<Self>) -> Infallible {

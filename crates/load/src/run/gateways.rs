@@ -1,6 +1,12 @@
 //! Which gateway a sender uses: its own while that answers, and otherwise the next that does.
+//!
+//! With a [balancer](super::balancer), the senders of a gateway that fails its check are spread over those that pass.
 
 use crate::history::{GatewayId, Micros};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 use tokio::sync::mpsc;
 
 /// A gateway that has been silent for this long, while another has not, is left.
@@ -15,14 +21,15 @@ struct Gateway {
 
 pub struct Gateways {
     all: Vec<Gateway>,
+    passes_check: Arc<[AtomicBool]>,
     /// The newest `heard`. Silence is counted up to here, so a stall of all gateways, or of this thread,
     /// moves nobody.
     heard_any: Micros,
 }
 
 impl Gateways {
-    pub fn new(count: usize) -> Self {
-        Self { all: std::iter::repeat_with(Gateway::default).take(count).collect(), heard_any: 0 }
+    pub fn new(passes_check: Arc<[AtomicBool]>) -> Self {
+        Self { all: passes_check.iter().map(|_| Gateway::default()).collect(), passes_check, heard_any: 0 }
     }
 
     pub fn ids(&self) -> std::ops::Range<GatewayId> {
@@ -55,6 +62,13 @@ impl Gateways {
     pub fn route(&self, user: u32) -> Option<GatewayId> {
         // Lanes split users by remainder, so the choice of gateway must come from other bits.
         let own = (user.wrapping_mul(0x9e37_79b1) >> 16) as usize;
+        let passes = |gateway: &GatewayId| self.passes_check[usize::from(*gateway)].load(Relaxed);
+        if !passes(&((own % self.all.len()) as GatewayId)) {
+            let others = Vec::from_iter(self.ids().filter(|it| passes(it) && self.answers(*it)));
+            if !others.is_empty() {
+                return Some(others[own / self.all.len() % others.len()]);
+            }
+        }
         let mut order = (own..own + self.all.len()).map(|turn| (turn % self.all.len()) as GatewayId);
         let answering = order.clone().find(|gateway| self.answers(*gateway));
         answering.or_else(|| order.find(|gateway| self.all[usize::from(*gateway)].requests.is_some()))

@@ -4,6 +4,7 @@
 //! it is due, whatever became of the earlier ones. Other threads watch finality and sample reads.
 
 mod attempts;
+mod balancer;
 mod costs;
 mod gateways;
 mod lane;
@@ -50,6 +51,9 @@ const LEAD_TIME: Duration = Duration::from_millis(500);
 pub struct Options {
     /// Base URLs, such as `http://127.0.0.1:8545`.
     pub gateways: Vec<String>,
+    /// Whether sends avoid a gateway whose `/ready` fails, as they do behind a load balancer. It spares them a slow
+    /// gateway (journal/standing-aside.md). It is off by default so that tests send to faulty gateways too.
+    pub is_balanced: bool,
     /// The directory in which the history is written.
     pub history: PathBuf,
     /// This process sends the share of generator number `generator` of `generators`. Number 0 injects the faults.
@@ -87,6 +91,7 @@ impl Options {
         let (start_at, clock_error, patience) = (None, Duration::ZERO, Duration::from_secs(90));
         Self {
             gateways,
+            is_balanced: false,
             history,
             generator: 0,
             generators: 1,
@@ -173,6 +178,10 @@ pub async fn run(
             blocking(move || observe(&shared, gateway))
         })
     }));
+    for gateway in shared.gateway_ids().filter(|_| options.is_balanced) {
+        let shared = shared.clone();
+        spawn_blocking(move || balancer::check(&shared, gateway));
+    }
     let operator = options.operator.as_ref();
     let injector = operator.filter(|_| !faults.is_empty()).map(|operator| Injector::new(operator, &shared));
     let load = async {

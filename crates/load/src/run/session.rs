@@ -87,7 +87,7 @@ impl Session {
             lane,
             items: Vec::new(),
             subscriptions: vec![Subscription::default(); shared.header.gateways.len()],
-            gateways: Gateways::new(shared.header.gateways.len()),
+            gateways: Gateways::new(shared.passes_check.clone()),
             shared,
             in_flight: HashMap::default(),
             retries: VecDeque::new(),

@@ -40,6 +40,8 @@ pub struct Shared {
     /// Some recent sends of the workload, and the recent probes, for the readers to ask about.
     pub samples: Recent,
     pub probes: Recent,
+    /// By gateway, whether it passed the balancer's last check. With no balancer, all do.
+    pub passes_check: Arc<[AtomicBool]>,
     origin: Instant,
     extra_sends: AtomicU64,
     faults_over: AtomicBool,
@@ -82,6 +84,7 @@ impl Shared {
         progress: Arc<Progress>,
     ) -> Self {
         Self {
+            passes_check: header.gateways.iter().map(|_| true.into()).collect(),
             traffic,
             header,
             history,

@@ -6,6 +6,8 @@ use tokio::{sync::watch, time::timeout};
 /// It outlasts an election, and leaves a probe with a limit of one second its answer.
 const CONFIRM_TIMEOUT: Duration = Duration::from_millis(800);
 
+const ASIDE: &str = "it stands aside, being far slower than other gateways";
+
 /// By name, why each condition does not hold.
 type Conditions = BTreeMap<&'static str, Option<String>>;
 
@@ -80,6 +82,16 @@ impl Ready {
 
     pub fn set_notice(&self, notice: Option<&'static str>) {
         self.notice.send_replace(notice);
+    }
+
+    /// Whether it asks its load balancer to pass it over, though it does its job.
+    pub fn is_aside(&self) -> bool {
+        self.notice() == Some(ASIDE)
+    }
+
+    /// It replaces any notice, and says whether the node was aside.
+    pub fn set_aside(&self, is_aside: bool) -> bool {
+        self.notice.send_replace(is_aside.then_some(ASIDE)) == Some(ASIDE)
     }
 
     /// Makes [`Self::ask`] wait for a `check` that begins after the question. Questions share checks.
