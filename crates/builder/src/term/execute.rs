@@ -249,6 +249,15 @@ impl Term {
             self.gauge.settled(dealt_with, settled.missing.len(), now);
         }
 
+        for it in &settled.included {
+            flotilla_probe::trace::send(
+                "b.began",
+                &it.transaction.hash,
+                began.elapsed(),
+                settled.included.len() as u64,
+            );
+            flotilla_probe::trace::send("b.landed", &it.transaction.hash, std::time::Duration::ZERO, 0);
+        }
         for pending in settled.included.iter().step_by(SAMPLE_EVERY) {
             Stage::BeforeExecution.record(began.saturating_duration_since(pending.arrived));
         }
