@@ -265,6 +265,7 @@ impl Term {
         if let Some((entry, packing)) = frame {
             let asked = settled.included.iter().map(|pending| u64::from(pending.gas_limit)).sum();
             head.pace.spend(asked, entry.usage.gas);
+            self.last_size = settled.included.len();
             self.gas_each = entry.usage.gas / settled.included.len().max(1) as u64;
             self.pool.note_gas(&settled.included, &entry.summary.ran);
             self.issue((entry, packing), settled.included, began, effects);
