@@ -156,12 +156,6 @@ impl Runner {
                     origins.add_digests(&digests);
                     let frame = linker.frame(body, redo_cursor);
                     _ = id.set(frame.header.hash());
-                    flotilla_probe::trace::frame(
-                        "b.encoded",
-                        &frame.header.hash(),
-                        std::time::Duration::ZERO,
-                        frame.header.position.slot << 20 | u64::from(frame.header.position.index),
-                    );
                     keepsake.into_iter().for_each(|keepsake| self.loader.kept.keep(&frame.header, *keepsake));
                     metrics::counter!("flotilla_builder_frames_total").increment(1);
                     metrics::counter!("flotilla_builder_frame_bytes_total")

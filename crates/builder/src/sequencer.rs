@@ -280,14 +280,6 @@ impl Sequencer {
             Input::Time(clock) => head.clock = clock,
             Input::Leaderless => self.term.iter_mut().for_each(|term| term.leaderless_at = Some(now)),
             Input::Submitted { epoch, transactions } => {
-                for it in &transactions {
-                    flotilla_probe::trace::send(
-                        "b.pooled",
-                        &it.transaction.hash,
-                        std::time::Duration::ZERO,
-                        0,
-                    );
-                }
                 if let Some(term) = self.term.as_mut().filter(|term| term.epoch == epoch) {
                     term.submit(head, transactions, now);
                 }

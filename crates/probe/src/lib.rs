@@ -3,8 +3,6 @@
 //! Only `flotilla-sim` calls [`install`]. Without debug assertions these functions are constants, so a release has
 //! neither the probes nor the bugs.
 
-pub mod trace;
-
 use flotilla_protocol::{Branch, Epoch, Frame, Slot};
 use std::{collections::BTreeSet, sync::OnceLock};
 

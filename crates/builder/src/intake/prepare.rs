@@ -87,9 +87,6 @@ impl Preparer {
             opened.await_greetings(&trials.roster).await;
             trials.notices.send(group.iter().flatten().map(|(submission, _)| submission)).await;
         }
-        for (it, _) in group.iter().flatten() {
-            flotilla_probe::trace::send("b.noticed", &it.hash, std::time::Duration::ZERO, 0);
-        }
         let work = move || {
             let (mut transactions, mut malformed) = (Vec::with_capacity(count), Vec::new());
             group

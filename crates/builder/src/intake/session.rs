@@ -104,9 +104,6 @@ impl Outward {
             }
             Up::Batch { counted_at, transactions } => {
                 let now = Instant::now();
-                for it in &transactions {
-                    flotilla_probe::trace::send("b.read", &it.hash, std::time::Duration::ZERO, 0);
-                }
                 let transit = counted_at.map(|at| (now - opened.at).saturating_sub(at)).unwrap_or_default();
                 let claims = self.lobby.enter(&transactions, transit, &preparer.tuning, now.into_std());
                 Some(transactions.into_iter().zip(claims).collect())
@@ -134,14 +131,6 @@ impl Inward {
         while let Some(Prepared { mut arrival, malformed }) = prepared.next().await {
             let Ok(place) = self.arrivals.reserve().await else { return };
             self.preparer.hold_suspects(&mut arrival);
-            for it in &arrival.transactions {
-                flotilla_probe::trace::send(
-                    "b.prepared",
-                    &it.transaction.hash,
-                    std::time::Duration::ZERO,
-                    it.missing.len() as u64,
-                );
-            }
             place.send(arrival);
             // No builder would execute these, so they need not wait for the log.
             if !malformed.is_empty() {

@@ -90,14 +90,7 @@ impl Term {
         let (oldest, newest) = self.run.flights.began().unzip();
         let began = newest.unwrap_or(self.run.frame_began);
         let on_their_way = began.saturating_duration_since(self.outbox.waiting_since().or(oldest)?);
-        let until = began
-            + (on_their_way.min(OVERDUE) / OVERLAPPING).max(
-                if self.last_size >= 64 && !self.crowd.is_busy() && flotilla_probe::trace::turn() & 1 > 0 {
-                    OVERLAP_AFTER / 2
-                } else {
-                    OVERLAP_AFTER
-                },
-            );
+        let until = began + (on_their_way.min(OVERDUE) / OVERLAPPING).max(OVERLAP_AFTER);
         (now < until && self.pool.lines.ready() < self.frame_sizes(head).0).then_some(until)
     }
 

@@ -249,15 +249,6 @@ impl Term {
             self.gauge.settled(dealt_with, settled.missing.len(), now);
         }
 
-        for it in &settled.included {
-            flotilla_probe::trace::send(
-                "b.began",
-                &it.transaction.hash,
-                began.elapsed(),
-                settled.included.len() as u64,
-            );
-            flotilla_probe::trace::send("b.landed", &it.transaction.hash, std::time::Duration::ZERO, 0);
-        }
         for pending in settled.included.iter().step_by(SAMPLE_EVERY) {
             Stage::BeforeExecution.record(began.saturating_duration_since(pending.arrived));
         }
@@ -265,7 +256,6 @@ impl Term {
         if let Some((entry, packing)) = frame {
             let asked = settled.included.iter().map(|pending| u64::from(pending.gas_limit)).sum();
             head.pace.spend(asked, entry.usage.gas);
-            self.last_size = settled.included.len();
             self.gas_each = entry.usage.gas / settled.included.len().max(1) as u64;
             self.pool.note_gas(&settled.included, &entry.summary.ran);
             self.issue((entry, packing), settled.included, began, effects);

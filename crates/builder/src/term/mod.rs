@@ -62,7 +62,6 @@ pub struct Term {
     crowd: Crowd,
     /// The mean in the last frame of new transactions.
     gas_each: u64,
-    last_size: usize,
     /// False while the log's disks are nearly full.
     pub log_has_room: bool,
     /// When the log was last found to have no leader.
@@ -158,7 +157,6 @@ impl Term {
             gait: Gait::Single(0),
             crowd: Crowd::new(now),
             gas_each: 0,
-            last_size: 0,
             log_has_room: true,
             leaderless_at: None,
         }

@@ -285,7 +285,6 @@ impl<'a> SendBatches<'a> {
             && api.mirror.fence.has_lease()
             && let Some(pass) = api.mirror.fence.pass(entry.block(), asked.fence)
         {
-            flotilla_probe::trace::send("g.render", &asked.hash, std::time::Duration::ZERO, 0);
             let (weight, text) = (request.weight, receipt_reply(request.id.json(), entry));
             return self.answered.push_back(Answered {
                 weight,

@@ -112,9 +112,6 @@ impl Sender {
             let bytes = transactions.iter().map(|it| it.raw.len()).sum::<usize>();
             if !transactions.is_empty() {
                 metrics::counter!("flotilla_gateway_forwarded_total").increment(transactions.len() as u64);
-                for it in &transactions {
-                    flotilla_probe::trace::send("g.forward", &it.hash, std::time::Duration::ZERO, 0);
-                }
                 stream.send(&Up::Batch { counted_at: heard.clock.at(now), transactions });
                 heard.spare_batches -= usize::from(is_silent);
             }

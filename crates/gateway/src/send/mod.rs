@@ -192,7 +192,6 @@ impl Sender {
         let mut pending = self.pending();
         let take = |((transaction, terms, waiter), marks): ((Transaction, Terms, Waiter), &Marks)| {
             let hash = transaction.hash;
-            flotilla_probe::trace::send("g.read", &hash, read_at.elapsed(), 0);
             let expires_at_ms = transaction.expires_at_ms().into_iter().chain(terms.expires_at_ms).min();
             // A pending transaction may execute, so a repeat of it joins it and is never turned away.
             if let Some(waiters) = pending.waiters(&hash) {
@@ -243,15 +242,6 @@ impl Sender {
 
     /// The same, given the entries that this gateway may be waiting for.
     pub fn give(&self, receipts: Vec<HomeReceipt>, origins: &Origins) {
-        for it in &receipts {
-            let p = it.probed();
-            flotilla_probe::trace::send(
-                "g.give",
-                &it.hash(),
-                std::time::Duration::ZERO,
-                p.slot << 20 | u64::from(p.frame),
-            );
-        }
         let saw_run = self.saw_run(receipts.iter().map(HomeReceipt::hash));
         let (mut pending, now) = (self.pending(), Instant::now());
         let end = |(receipt, saw_it_run): (HomeReceipt, bool)| {

@@ -113,13 +113,6 @@ impl Session {
         Generated { id, scheduled, user, class, plan, signed, key, is_priority }: Generated,
         method: Method,
     ) {
-        flotilla_probe::trace::send(
-            "due",
-            &signed.hash,
-            std::time::Duration::from_micros((self.shared.now() - scheduled) as u64),
-            0,
-        );
-        flotilla_probe::trace::send("sent", &signed.hash, std::time::Duration::ZERO, 0);
         self.items.push(signed.sent(id, class, plan, scheduled, now));
         self.items.extend((signed.gas_limit > HEAVY_GAS).then_some(Item::Heavy(id)));
         self.items.extend((key != 0 || is_priority).then_some(Item::Terms { id, key, is_priority }));
@@ -255,12 +248,6 @@ impl Session {
 
     fn executed(&mut self, at: Micros, gateway: GatewayId, id: SendId, receipt: &WireReceipt) {
         if let Some(send) = self.in_flight.remove(&id) {
-            flotilla_probe::trace::send(
-                "reply",
-                &send.tracked.hash,
-                std::time::Duration::from_micros((self.shared.now() - at) as u64),
-                0,
-            );
             self.shared.progress.receipts.fetch_add(1, Relaxed);
             self.lane.give_back_key(send.tracked.account, send.tracked.key);
             self.received(at, gateway, send.tracked, receipt);

@@ -51,7 +51,6 @@ impl Extracts {
                 {
                     _ = follower.try_send((hash, encode(extract, alters)));
                 }
-                flotilla_probe::trace::frame("v.cut", &hash, std::time::Duration::ZERO, 0);
                 drop(turn);
             });
         }

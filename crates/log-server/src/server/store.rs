@@ -77,7 +77,6 @@ struct Index {
 
 impl Index {
     fn add(&mut self, label: Label, place: Place) {
-        flotilla_probe::trace::frame("v.synced", &label.key, std::time::Duration::ZERO, 0);
         self.unsynced.remove(&label.key);
         self.places.insert(label.key, place);
         let slots = self.segments.entry(place.segment).or_insert(label.slot..=label.slot);
@@ -245,7 +244,6 @@ impl Store {
         self.cache.lock().insert(hash, &body);
         metrics::counter!("flotilla_log_stored_bytes_total").increment(bytes);
         turn.send(self.record(Label { slot: body.frame.header.position.slot, key: hash }, body.packed).0);
-        flotilla_probe::trace::frame("v.body", &hash, std::time::Duration::ZERO, 0);
         self.arrivals.send_replace(());
         Ok(())
     }

@@ -366,7 +366,6 @@ impl Pipeline {
         self.log.0.leader.seen.lock().1 = end;
         let mut chosen = open.iter().rev().filter(|it| it.item.span(self.epoch).place < end);
         if let Some((frame, _)) = chosen.find_map(|it| it.body.as_ref()) {
-            flotilla_probe::trace::frame("b.chosen", &frame, std::time::Duration::ZERO, 0);
             self.signals.chosen.send_replace(*frame);
         }
         true
@@ -402,7 +401,6 @@ impl Pipeline {
         let item = Item::SentFrame { header: frame.header.clone().into(), origins };
         let is_coded = body.packed.len() >= self.smallest_coded;
         spread(&self.log, hash, &body.packed, &Offer(self.epoch, item.clone()), turn, is_coded);
-        flotilla_probe::trace::frame("b.spread", &hash, std::time::Duration::ZERO, body.packed.len() as u64);
         Ok(Open::new(item, Some((hash, body.packed))))
     }
 

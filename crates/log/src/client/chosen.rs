@@ -57,7 +57,6 @@ impl Chosen {
         let end = item.end();
         let news = match item {
             Accepted::Frame(_, frame, origins) => {
-                flotilla_probe::trace::frame("g.chosen", &frame.hash, std::time::Duration::ZERO, 0);
                 step(Step::Reached("a frame ahead of the ledger"));
                 metrics::counter!("flotilla_log_early_frames_total").increment(1);
                 let notices = [Notice::Other(Event::Origins(origins)), Notice::Frame(frame)];

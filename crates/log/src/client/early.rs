@@ -152,7 +152,6 @@ impl<T> Early<T> {
     }
 
     pub fn add(&self, hash: FrameHash, bytes: usize, new: T) {
-        flotilla_probe::trace::frame("g.body", &hash, std::time::Duration::ZERO, 0);
         self.unclaimed.send_modify(|held| {
             held.push_back((hash, bytes, new));
             while held.len() > KEPT_BODIES

@@ -25,7 +25,6 @@ pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
 async fn put(node: Arc<Shelves>, caller: Caller, request: PutShare) -> Result<(), StoreError> {
     let PutShare { share, offer, relay_to, is_for_followers, cuts } = request;
     let origins = if let Item::SentFrame { origins, .. } = &offer.1 { Some(origins.clone()) } else { None };
-    flotilla_probe::trace::frame("v.share", &share.frame, std::time::Duration::ZERO, 0);
     let echo = node.voter.offer(&caller, offer);
     // A whole body is not passed on to voters.
     if let Some(echo) = echo.filter(|_| share.needed() == 1) {
@@ -53,7 +52,6 @@ async fn take(node: &Shelves, share: Share) -> Result<(), StoreError> {
     let (frame, enough) = (share.frame, node.assembler.lock().add(share, Instant::now()));
     let Some(shares) = enough.map_err(|error| StoreError::Invalid(error.to_string()))? else { return Ok(()) };
     if !node.store.holds(&frame) && !node.store.is_full() {
-        flotilla_probe::trace::frame("v.enough", &frame, std::time::Duration::ZERO, 0);
         match shares.rebuild() {
             Ok(body) => _ = node.store.take(frame, body, Need::Usual).await,
             Err(error) => tracing::warn!(%frame, %error, "this node waits for the whole body instead"),

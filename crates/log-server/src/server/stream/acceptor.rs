@@ -130,11 +130,6 @@ impl Voter {
             _ => None,
         };
         let items = Vec::from_iter(items.into_iter().filter_map(tell));
-        for it in &items {
-            if let Accepted::Frame(_, f, _) = it {
-                flotilla_probe::trace::frame("v.ack", &f.hash, std::time::Duration::ZERO, 0);
-            }
-        }
         for (with_items, learner) in self.streams.learners.with_room() {
             let items = if with_items { items.clone() } else { Vec::new() };
             _ = learner.try_send(Acked(Ack { stream, voters, process, end, items }));
@@ -183,35 +178,34 @@ async fn run(
     let (mut syncing, mut applied, mut acknowledged) = (FuturesOrdered::new(), voter.feed.applied(), None);
     loop {
         tokio::select! {
-                    biased;
-                    Some(synced) = syncing.next() => {
-                        let (mut last, frame) = synced?;
-                        acknowledged = Option::or(frame, acknowledged);
-                        // One sync may cover several, and then so does one acknowledgement.
-                        while let Some(Some(synced)) = syncing.next().now_or_never() {
-                            (last, _) = synced?;
-                        }
-                        let (stream, end, digest) = last;
-                        voter.rejoin.custody.mark_whole(Some(digest));
-                        voter.step(AcceptorInput::Synced(stream, end));
-                    }
-                    Some((stream, item)) = unwritten.recv() => {
-                        let frame = item.item.header().map(|it| (it.position.slot, it.hash()));
-        if let Some((_, h)) = frame {flotilla_probe::trace::frame("v.accepted", &h, std::time::Duration::ZERO, 0);}
-                        let last = (stream, item.end(), item.digest());
-                        let awaited = frame.filter(|_| !is_planted(Bug::ChosenWithoutBody));
-                        let body = awaited.map(|(_, hash)| voter.wal.bodies().await_synced(&hash));
-                        let record = voter.wal.stream(Record::Accepted(stream, item), acknowledged).await?;
-                        syncing.push_back(async move {
-                            OptionFuture::from(body).await;
-                            if !is_planted(Bug::ChosenWithoutRecord) {
-                                record.await?;
-                            }
-                            Ok::<_, std::io::Error>((last, frame))
-                        });
-                    }
-                    _ = applied.changed() => { voter.step(AcceptorInput::Applied); }
+            biased;
+            Some(synced) = syncing.next() => {
+                let (mut last, frame) = synced?;
+                acknowledged = Option::or(frame, acknowledged);
+                // One sync may cover several, and then so does one acknowledgement.
+                while let Some(Some(synced)) = syncing.next().now_or_never() {
+                    (last, _) = synced?;
                 }
+                let (stream, end, digest) = last;
+                voter.rejoin.custody.mark_whole(Some(digest));
+                voter.step(AcceptorInput::Synced(stream, end));
+            }
+            Some((stream, item)) = unwritten.recv() => {
+                let frame = item.item.header().map(|it| (it.position.slot, it.hash()));
+                let last = (stream, item.end(), item.digest());
+                let awaited = frame.filter(|_| !is_planted(Bug::ChosenWithoutBody));
+                let body = awaited.map(|(_, hash)| voter.wal.bodies().await_synced(&hash));
+                let record = voter.wal.stream(Record::Accepted(stream, item), acknowledged).await?;
+                syncing.push_back(async move {
+                    OptionFuture::from(body).await;
+                    if !is_planted(Bug::ChosenWithoutRecord) {
+                        record.await?;
+                    }
+                    Ok::<_, std::io::Error>((last, frame))
+                });
+            }
+            _ = applied.changed() => { voter.step(AcceptorInput::Applied); }
+        }
     }
 }
 
