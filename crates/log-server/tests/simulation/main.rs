@@ -16,6 +16,7 @@ mod handover;
 mod members;
 mod network;
 mod oracle;
+mod os;
 mod power;
 mod progress;
 mod pushes;
@@ -37,15 +38,39 @@ use flotilla_net::Caller;
 use flotilla_protocol::{Holder, Placement, Shard, cluster::Role};
 use network::Name;
 use rayon::prelude::*;
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    hash::{DefaultHasher, Hash, Hasher},
+    ops::Range,
+    panic::resume_unwind,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
 use tokio::time::{Instant, sleep};
 use world::World;
 
-fn simulate<T>(seed: u64, scenario: impl AsyncFnOnce(Dice) -> T) -> T {
-    let mut runtime = tokio::runtime::Builder::new_current_thread();
-    #[cfg(tokio_unstable)]
-    runtime.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
-    runtime.enable_time().start_paused(true).build().unwrap().block_on(scenario(Dice::new(seed)))
+/// Runs on a new thread, whose randomness and clocks depend on the seed alone.
+fn simulate<T: Send>(seed: u64, scenario: impl AsyncFnOnce(Dice) -> T + Send) -> T {
+    let run = || {
+        os::seed_entropy(seed);
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        #[cfg(tokio_unstable)]
+        builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
+        let is_alone = Arc::new(AtomicBool::new(true));
+        let flag = is_alone.clone();
+        builder.on_thread_start(move || flag.store(false, Relaxed));
+        let outcome = builder.enable_time().start_paused(true).build().unwrap().block_on(async {
+            os::simulate_wall_clock();
+            scenario(Dice::new(seed)).await
+        });
+        assert!(is_alone.load(Relaxed), "`spawn_blocking` started a thread, so the seed may not repeat");
+        outcome
+    };
+    thread::scope(|scope| scope.spawn(run).join()).unwrap_or_else(|panic| resume_unwind(panic))
 }
 
 fn seeds(default: Range<u64>) -> Range<u64> {
@@ -67,12 +92,14 @@ fn for_seeds<T: Send>(seeds: Range<u64>, scenario: impl AsyncFn(Dice) -> T + Syn
     results.into_iter().flatten().collect()
 }
 
-/// Gives the rare paths reached, and a digest of all traffic.
+/// Gives the rare paths reached, and a digest of all traffic and disks.
 async fn storms(dice: Dice) -> (BTreeMap<&'static str, u64>, u64) {
     let (voters, others) = dice.pick(&[(3, 0), (3, 0), (3, 2), (5, 0), (5, 1)]);
     let world = storms_in(World::new(dice, voters, others)).await;
     let marks = world.oracle.lock().marks.clone();
-    (marks, world.net.trace())
+    let mut digest = DefaultHasher::new();
+    (world.net.trace(), world.backups()).hash(&mut digest);
+    (marks, digest.finish())
 }
 
 async fn storms_in(mut world: World) -> World {
@@ -102,7 +129,20 @@ fn promises_hold_through_storms_of_faults() {
 #[test]
 #[cfg_attr(not(tokio_unstable), ignore = "needs --cfg tokio_unstable in RUSTFLAGS, as in CI")]
 fn a_seed_repeats_its_run_exactly() {
-    assert_eq!(for_seeds(0..4, storms), for_seeds(0..4, storms));
+    assert_eq!(for_seeds(seeds(0..4), storms), for_seeds(seeds(0..4), storms));
+}
+
+#[test]
+fn a_seed_decides_the_random_numbers_the_order_of_hash_maps_and_the_time_of_day() {
+    let observe = async |_| {
+        let started = UNIX_EPOCH.elapsed().unwrap();
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(UNIX_EPOCH.elapsed().unwrap() - started, Duration::from_secs(60));
+        (rand::random::<u128>(), Vec::from_iter(HashSet::<u8>::from_iter(0..100)), started)
+    };
+    let [first, other, again] = [0, 1, 0].map(|seed| simulate(seed, observe));
+    assert_eq!(first, again);
+    assert!(first.0 != other.0 && first.1 != other.1);
 }
 
 /// In simulated time, so the machine's load does not matter.

@@ -98,7 +98,7 @@ impl SimNet {
         *hosts.lives.entry(name.clone()).or_default() += 1;
     }
 
-    /// Commits to the time, ends and method of every request so far.
+    /// Commits to the time, ends, method and bytes of every request so far.
     pub fn trace(&self) -> u64 {
         self.hosts.lock().trace.finish()
     }
@@ -166,7 +166,7 @@ impl Link {
             return pending().await;
         }
         let hosts = &mut *self.net.hosts.lock();
-        (self.net.started.elapsed(), &self.host, &self.to, method).hash(&mut hosts.trace);
+        (self.net.started.elapsed(), &self.host, &self.to, method, request).hash(&mut hosts.trace);
         *hosts.calls.entry((self.to.clone(), method)).or_default() += 1;
         *hosts.sent_bytes.entry(self.host.clone()).or_default() += request.len();
     }

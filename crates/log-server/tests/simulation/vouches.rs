@@ -10,7 +10,7 @@ use crate::{
 };
 use flotilla_log_server::server::{Tuning, offline::has_entries};
 use flotilla_protocol::cluster::{Cluster, Role};
-use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 #[derive(Default)]
@@ -53,7 +53,7 @@ fn is_empty(cluster: &Cluster, files: &Files) -> bool {
         platter.files = files.clone();
         !has_entries(cluster, Arc::new(SimDisk::mount(Arc::new(platter.into()), dice))).await.unwrap()
     };
-    thread::scope(|scope| scope.spawn(|| simulate(0, read)).join().unwrap())
+    simulate(0, read)
 }
 
 /// The judge accepts any disk that was empty, so this bounds how long the log may leave one so. The leader still has
