@@ -686,7 +686,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1580: the status page guessed why a deep crossing had failed](N1580-page-guesses-a-deep-failure.md)
 - [N1581: the status page said "Healthy." of what it could not see](N1581-page-calls-the-unseen-healthy.md)
 - [N1629: a follower that knew it was behind gave address lists and the fee as current](N1629-stale-follower-lists-as-current.md)
-- [N1840: a seed of the log's simulation can take another course (open)](N1840-log-seed-does-not-repeat.md)
+- [N1840: a seed of the log's simulation could take another course](N1840-log-seed-does-not-repeat.md)
 - [N1647: after a long stop, attesters vetoed the checkpoint that they had just signed](N1647-true-checkpoint-vetoed-after-a-stop.md)
 - [N1649: replacing a bridged network's archive stops its checkpoints (open)](N1649-replaced-archive-stops-checkpoints.md)
 - [N1651: after final slots are given up, attesters that read an immutable copy never sign again (open)](N1651-immutable-copy-after-a-restore.md)
