@@ -1,17 +1,23 @@
-# N1670: a farewell can outlive a start, and then vouches for a snapshot
+# N1670: a farewell could outlive a start, and then spoke for a voter that had moved on
 
 **Found by** a model that was fixing N1404, by reading, and shown in the log's simulation on 0.6.0's code. It has not been run on real processes.
 
-**How it shows.** A voter has SIGTERM, and starts again with no reboot while the keeper of its farewell is cut off. It and the third voter commit frames that the keeper lacks. It then comes back from a snapshot of the time when it was stopped, with the third voter dead. It and the keeper serve without those frames, with no vouch. That is a loss with one old disk.
+**How it showed.** A voter has SIGTERM, and starts again with no reboot while the keeper of its farewell is cut off. It and the third voter commit frames that the keeper lacks, and both lose power. Either it comes back from a snapshot of the time when it was stopped, or the third comes back with an empty disk. That one and the keeper then served without those frames, with no vouch. That is a loss with one old disk. Only the first way was seen to fail, and the second was found by reading.
 
-**Cause.** A farewell relies on every other start reaching a keeper. One whose disk is proven by its machine's memory needs only some majority, which may have no keeper in it.
+**Cause.** A farewell relies on every other start reaching a keeper. One whose disk is proven by its machine's memory needed only some majority, which may have no keeper in it.
 
-**Fix, in part.** A running voter probes every other four times a second. That probe now names its process, so a keeper that missed the start learns of it as soon as the two meet.
+**The first fix** had a running voter's probes name its process, so that a keeper learns of a missed start as soon as the two meet. That left the case in which they never do. It stays, for starts by 0.6.0 and those that are vouched for.
 
-**Still open** if the keeper stays cut off from that voter from its start until the snapshot is put back. The keeper and the snapshot then see just what they would after an orderly reboot with the third voter dead. So one of the two starts must be refused. The way left is to note the keepers on the disk, and have the proven start wait for one of them or for a majority that leaves it out. A restart would then need a vouch if its keeper had died, even with no reboot.
+**One of two starts must wait.** The keeper and the snapshot see just what they would after an orderly reboot with the third voter dead. So after one stop, a voter cannot have both a proven start without its keepers and a start after a reboot with only its keepers.
 
-**A full fix was built, and is not in this release yet.** A voter notes its keepers in its machine's memory, and its next start counts as proven only once one of them has answered. Alone, that would tie a healthy cluster's plain restart to its keeper, so a voter also leaves a farewell only if the log cannot do without it. The log's own tests passed with it. It costs the half of N577 that works today: a reboot while the other peer dies. By reading, the bug needs no snapshot either: the stale farewell also answers for its voter when the third comes back with an empty disk.
+**Fix.** Before it leaves a farewell, a voter notes the keepers in its machine's memory. Its next start counts its disk as proven only once one of them has answered, which voids the farewell. Only a proven start needs that note, so no stored format changes. And it leaves a farewell only if the log cannot do without it: if a quorum of its peers is sure and prompt, it leaves none.
 
-**Tests.** `a_keeper_that_missed_a_start_lets_no_later_one_use_the_farewell`, and `known_n1670_…` for the rest.
+| Option | What then needs a vouch |
+|---|---|
+| Always leave a farewell, and note its keepers | A plain restart of a healthy cluster's voter, if its keeper dies meanwhile. SIGTERM would be worse than SIGKILL, and `a_stopped_voter_rejoins_though_another_has_crashed_meanwhile` would fail. |
+| Drop the proof at every SIGTERM | That, and any start with a voter missing after all have had SIGTERM. |
+| Leave one only when it is needed, and note its keepers | **Chosen.** See the cost. |
 
-**Cost.** One field in that probe.
+**Cost.** A voter of a healthy cluster that reboots while the others lose their majority always waits now. With three voters it did so half of the time (N577). A voter that stopped as one of a bare majority waits if all the rest of that majority are gone, even if others have come back. A stop waits up to 0.5 s for a silent peer that would have been the spare one.
+
+**Tests.** `a_farewell_never_speaks_for_a_voter_that_has_run_since_whatever_its_keeper_has_missed`, and `a_voter_whose_keeper_has_died_names_it_and_goes_on_at_a_vouch`.

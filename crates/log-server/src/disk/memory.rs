@@ -16,7 +16,7 @@ use std::{
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
-/// The boot's id comes after the marks.
+/// The boot's id comes after the first two marks, and has the room of two more.
 const BOOT_OFFSET: u64 = 2 * size_of::<Mark>() as u64;
 
 pub type Mark = [[u8; 16]; 2];
@@ -28,6 +28,8 @@ pub enum Subject {
     Journal,
     /// The last item of a stream that was synced with its body.
     Stream,
+    /// The voters that may keep this one's farewell.
+    Keepers = 4,
 }
 
 impl Subject {
@@ -90,6 +92,10 @@ mod tests {
         let open = |boot: &[u8]| Memory::open_in(&home.path().join("memory"), boot).unwrap();
         open(b"one").write(Subject::Stream, mark);
         assert_eq!([Subject::Journal, Subject::Stream].map(|it| open(b"one").read(it)), [None, Some(mark)]);
+        let boot = fs::read(BOOT_ID).unwrap_or_default();
+        open(&boot).write(Subject::Keepers, mark);
+        assert_eq!(open(&boot).read(Subject::Keepers), Some(mark), "it is clear of the boot's id");
+        open(b"one").write(Subject::Stream, mark);
         assert_eq!(open(b"two").read(Subject::Stream), None);
         assert_eq!(open(b"one").read(Subject::Stream), None);
         // It is no tmpfs on any machine, and it may be opened for writing.

@@ -3,10 +3,12 @@
 use crate::{
     bodies::{Builder, SMALL, quiet},
     dice::Dice,
+    disk::Files,
     for_seeds,
-    network::Weather,
-    rejoin::connect_only,
+    network::{Name, Weather},
+    rejoin::{assert_waits, connect_only},
     seeds,
+    world::World,
 };
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -79,42 +81,64 @@ fn a_silent_voter_does_not_keep_one_that_leaves_in_the_stream() {
     });
 }
 
-/// A voter stops, and starts again with no reboot while its keeper is cut off. It commits a frame that the keeper lacks,
-/// and then comes back from a snapshot of the time between. Says whether the two of them serve without that frame.
-async fn loses_a_frame(dice: Dice, do_they_meet: bool) -> bool {
+/// A voter stops, and starts again with no reboot while its keeper is cut off. If it can, it commits a frame that the
+/// keeper lacks. Then the third voter and it lose power, and one of them comes back with an old disk: the voter with a
+/// snapshot of the time between, or else the other with an empty one. Says whether the log serves without that frame.
+async fn loses_a_frame(dice: Dice, do_they_meet: bool, is_snapshot: bool) -> bool {
     let (mut world, mut builder, logs) = quiet(dice, 3, 0).await;
     let [leader, voter, keeper] = &logs[..] else { unreachable!() };
-    connect_only(&world, &[(voter, keeper), (leader, keeper)]);
-    world.ready[voter].stop().await;
-    world.kill(voter);
-    let snapshot = world.disks[voter].lock().files.clone();
-    connect_only(&world, &[(leader, voter)]);
-    world.start(voter);
-    builder.commit(SMALL).await;
+    let snapshot = restart_without_keeper(&mut world, [leader, voter, keeper]).await;
+    let mut commit = async || timeout(Duration::from_secs(10), builder.commit(SMALL)).await.is_ok();
     if do_they_meet {
         world.calm();
         sleep(Duration::from_secs(3)).await;
         connect_only(&world, &[(leader, voter)]);
     }
-    builder.commit(SMALL).await;
+    if !commit().await {
+        assert!(!do_they_meet, "a voter that has met its keeper does without it");
+        return false;
+    }
     let frame = builder.tip.position().previous;
     world.cut_power(&"builder-0".into());
     [leader, voter].into_iter().for_each(|name| world.cut_power(name));
-    world.disks[voter].lock().files = snapshot;
+    let (back, files) = if is_snapshot { (voter, snapshot) } else { (leader, Files::default()) };
+    world.disks[back].lock().files = files;
     world.calm();
-    world.start(voter);
+    world.start(back);
     sleep(Duration::from_secs(10)).await;
     world.operator.locate(frame).await == Ok(None)
 }
 
-#[test]
-fn a_keeper_that_missed_a_start_lets_no_later_one_use_the_farewell() {
-    assert!(!for_seeds(seeds(0..6), async |dice| loses_a_frame(dice, true).await).contains(&true));
+/// Gives its disk as it was between.
+async fn restart_without_keeper(world: &mut World, [leader, voter, keeper]: [&Name; 3]) -> Files {
+    connect_only(world, &[(voter, keeper), (leader, keeper)]);
+    world.ready[voter].stop().await;
+    world.kill(voter);
+    let snapshot = world.disks[voter].lock().files.clone();
+    connect_only(world, &[(leader, voter)]);
+    world.start(voter);
+    snapshot
 }
 
 #[test]
-#[should_panic(expected = "N1670:")]
-fn known_n1670_nor_does_one_that_is_cut_off_for_as_long_as_that_process_runs() {
-    let losses = for_seeds(seeds(0..6), async |dice| loses_a_frame(dice, false).await);
-    assert!(!losses.contains(&true), "N1670: the log serves without a committed frame");
+fn a_farewell_never_speaks_for_a_voter_that_has_run_since_whatever_its_keeper_has_missed() {
+    let cases = [(true, true), (true, false), (false, true), (false, false)];
+    let losses = cases.map(|(do_they_meet, is_snapshot)| {
+        for_seeds(seeds(0..6), async move |dice| loses_a_frame(dice, do_they_meet, is_snapshot).await)
+            .contains(&true)
+    });
+    assert_eq!(losses, [false; 4]);
+}
+
+#[test]
+fn a_voter_whose_keeper_has_died_names_it_and_goes_on_at_a_vouch() {
+    for_seeds(seeds(0..6), async |dice| {
+        let (mut world, _builder, logs) = quiet(dice, 3, 0).await;
+        let [leader, voter, keeper] = &logs[..] else { unreachable!() };
+        restart_without_keeper(&mut world, [leader, voter, keeper]).await;
+        world.cut_power(keeper);
+        world.calm();
+        assert_waits(&world, voter, &format!("waits for {keeper}")).await;
+        assert_eq!(world.vouch(&[keeper]).await.unwrap().branch, 0, "two proven disks have lost nothing");
+    });
 }

@@ -449,8 +449,7 @@ fn a_stopped_voter_rejoins_though_another_has_crashed_meanwhile() {
 #[should_panic(expected = "N577:")]
 fn known_n577_so_does_one_whose_machine_has_rebooted() {
     let serves = serves_after_a_stop(true);
-    assert!(serves.contains(&true), "the farewell counts for nothing");
-    assert_eq!(serves, [true; 2], "N577: the log waits for the voter that kept the farewell");
+    assert_eq!(serves, [true; 2], "N577: the log waits for the voter that crashed");
 }
 
 /// The leader's lease lasts 225 ms from its last heartbeat, of which it sends one every 50 ms or a little more.

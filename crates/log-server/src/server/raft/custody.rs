@@ -8,7 +8,7 @@
 //! write that a crash cut short from one that was damaged later.
 
 use super::{Evidence, Wal};
-use crate::disk::{Disk, Subject, journal::Place};
+use crate::disk::{Disk, Mark, Subject, journal::Place};
 use alloy_primitives::B256;
 use flotilla_commit::Digest;
 use parking_lot::Mutex;
@@ -103,6 +103,26 @@ impl Custody {
     /// Whether any of these items of a stream was synced with its body. `None` if the machine's memory cannot tell.
     pub fn was_whole(&self, items: &[Digest]) -> Option<bool> {
         self.disk.recall(Subject::Stream).map(|[_, last]| items.contains(&last))
+    }
+
+    /// Call it before any of these voters hears a [farewell](super::farewell), and with none once that is void. Only a
+    /// proven start needs them, so they need not outlast a reboot. It needs only one, so those that do not fit are left out.
+    pub(super) fn note_keepers(&self, ids: impl IntoIterator<Item = u64>) {
+        let mut mark = Mark::default();
+        for (place, id) in mark.as_flattened_mut().as_chunks_mut().0.iter_mut().zip(ids) {
+            *place = (id + 1).to_le_bytes();
+        }
+        self.disk.remember(Subject::Keepers, mark);
+    }
+
+    pub(super) fn keepers(&self) -> Vec<u64> {
+        let mark = self.disk.recall(Subject::Keepers).unwrap_or_default();
+        mark.as_flattened()
+            .as_chunks()
+            .0
+            .iter()
+            .filter_map(|id| u64::from_le_bytes(*id).checked_sub(1))
+            .collect()
     }
 
     fn mark_with(&self, token: [u8; 16]) {

@@ -1,9 +1,9 @@
 //! Lets a voter that stopped in good order prove that its disk has forgotten nothing. No I/O.
 //!
-//! It leaves its last vote and entry with just enough peers to make a quorum with it. If it comes back with those, and
-//! every one of the peers still has them, it counts as sure itself. It cannot have run in between: any other start
-//! [warns](super::standing::Warn) a majority that leaves the voter out, and so one of these peers, which then forgets. The
-//! exception is a start whose disk is proven. Its keepers forget once it reaches them, and until then are wrong (N1670).
+//! If the log cannot do without it, it leaves its last vote and entry with just enough peers to make a quorum with it. If
+//! it comes back with those, and every one of the peers still has them, it counts as sure itself. It cannot have run in
+//! between: any other start [warns](super::standing::Warn) one of these peers, which then forgets. A majority that leaves
+//! the voter out has one. A start whose disk is proven needs fewer peers, so it counts that proof only if one is among them.
 //!
 //! Until it comes back, its farewell also answers for it when another voter starts. That one's own farewell may have
 //! been kept by the voter that has stopped, or be from before a change of voters.
@@ -74,15 +74,22 @@ impl Kept {
 
 /// Takes so many of the peers as they answer, each with the time of its sync. The next start needs a write from every
 /// keeper, so those with slow disks come last. Spare keepers would be unsafe: two starts could each use other ones.
-pub(super) async fn choose_keepers<T>(answers: impl Stream<Item = (T, Duration)>, count: usize) -> Vec<T> {
+///
+/// `None` if there is a peer to spare. They are then a quorum without the voter, whose next start needs no farewell, and
+/// should not be tied to some of them.
+pub(super) async fn choose_keepers<T>(
+    answers: impl Stream<Item = (T, Duration)>,
+    count: usize,
+) -> Option<Vec<T>> {
     let (mut answers, mut heard) = (pin!(answers), Vec::new());
-    while heard.iter().filter(|(_, sync)| *sync < PROMPT_SYNC).count() < count
-        && let Some(answer) = answers.next().await
-    {
+    while let Some(answer) = answers.next().await {
         heard.push(answer);
+        if heard.iter().filter(|(_, sync)| *sync < PROMPT_SYNC).count() > count {
+            return None;
+        }
     }
     heard.sort_by_key(|(_, sync)| *sync);
-    heard.into_iter().take(count).map(|(peer, _)| peer).collect()
+    Some(heard.into_iter().take(count).map(|(peer, _)| peer).collect())
 }
 
 /// By name.
@@ -125,7 +132,7 @@ impl Farewells {
         });
     }
 
-    /// A start whose disk is proven needs no keeper, so one that was cut off hears of it only later.
+    /// A keeper that was cut off hears only later of a start by release 0.6.0, or of one that was vouched for.
     pub fn note_running(&self, name: &str, boot: Boot) {
         self.with(name, |kept| {
             if kept.farewell.as_ref().is_some_and(|farewell| farewell.boot != boot) {

@@ -306,6 +306,7 @@ impl Rejoin {
     /// Gives this node's id, once it is a member and Raft may start, and what its disk shows for its tail in a stream.
     pub async fn prepare(&self) -> Result<(u64, Evidence), Error> {
         let (id, survey) = self.survey(true).await?;
+        self.custody.note_keepers([]);
         let evidence = match &survey.farewell {
             Some(farewell) if farewell.tail <= self.wal.tail().store.reach() => Evidence::Proven,
             Some(_) => Evidence::Suspect,
@@ -337,8 +338,8 @@ impl Rejoin {
         self.keep_warnings(None).await
     }
 
-    /// Stops Raft, and leaves a [farewell](super::farewell) with some peers. `None` if too few answer. Its acceptor
-    /// must have stopped.
+    /// Stops Raft, and leaves a [farewell](super::farewell) with some peers. `None` if too few answer, or it needs
+    /// none. Its acceptor must have stopped.
     pub async fn leave(&self, raft: &Raft) -> Option<()> {
         raft.shutdown().await.ok()?;
         let (standing, members) = (self.wal.standing(), self.wal.configuration());
@@ -348,21 +349,22 @@ impl Rejoin {
         self.has_left.store(true, SeqCst);
         let warnings =
             &Warnings { barred: self.raise_bar(None).await, incarnations: self.incarnations.known() };
-        let ask = |(_, voter)| {
+        let ask = |(id, voter)| {
             let peer = self.contacts.peer(voter);
             async move {
                 let answer = peer.call(&GetStanding, ASK_TIMEOUT).await.ok()?;
                 (answer.is_sure && peer.name() != self.name)
-                    .then_some(((peer, answer.kept.ticket), answer.sync))
+                    .then_some(((id, peer, answer.kept.ticket), answer.sync))
             }
         };
         let answers = FuturesUnordered::from_iter(members.addresses().map(ask)).filter_map(ready);
-        let peers = choose_keepers(answers, members.quorum() - 1).await;
+        let peers = choose_keepers(answers, members.quorum() - 1).await?;
         let belief = self.trust.get().clone();
         if !belief.is_sure() || !members.votes(&self.name) || peers.len() + 1 < members.quorum() {
             return None;
         }
-        let keepers = peers.iter().map(|(peer, _)| peer.name().into()).collect();
+        self.custody.note_keepers(peers.iter().map(|(id, ..)| *id));
+        let keepers = peers.iter().map(|(_, peer, _)| peer.name().into()).collect();
         let farewell = &Farewell {
             boot: self.boot,
             standing,
@@ -371,7 +373,7 @@ impl Rejoin {
             cleared: belief.cleared,
             keepers,
         };
-        let tell = |(peer, ticket): (Peer, u64)| async move {
+        let tell = |(_, peer, ticket): (u64, Peer, u64)| async move {
             let leave = Leave { farewell: farewell.clone(), ticket, warnings: warnings.clone() };
             peer.call(&leave, ASK_TIMEOUT).await == Ok(true)
         };
@@ -553,7 +555,8 @@ impl Rejoin {
         }
         let (known, last) = (self.incarnations.known(), self.wal.standing().1);
         self.custody.limit(discount(&self.name, &known, self.custody.evidence(), last));
-        Survey::new(&self.name, self.wal.standing(), self.custody.evidence(), configuration, answers)
+        let (evidence, keepers) = (self.custody.evidence(), self.custody.keepers());
+        Survey::new(&self.name, self.wal.standing(), evidence, &keepers, configuration, answers)
     }
 
     /// An empty log has the config's voters, who may have handed their votes to others that the roster names.

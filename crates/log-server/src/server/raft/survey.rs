@@ -30,16 +30,23 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    /// The member's disk has this `standing` and `evidence`.
+    /// The member's disk has this `standing` and `evidence`. The `keepers`, by id, may still have its last farewell.
     pub fn new(
         name: &str,
         standing: (Vote, Option<LogId>),
         evidence: Evidence,
+        keepers: &[u64],
         mut configuration: Configuration,
         mut answers: Answers,
     ) -> Self {
         answers.values().for_each(|peer| configuration.update(&peer.configuration));
         answers.retain(|peer, _| configuration.votes(peer));
+        // A start that no keeper hears of would leave the farewell to speak for a voter that has moved on.
+        let voids_farewell = keepers.is_empty()
+            || configuration
+                .addresses()
+                .any(|(id, it)| keepers.contains(&id) && answers.contains_key(&it.name));
+        let evidence = if voids_farewell { evidence } else { evidence.min(Evidence::Original) };
         let kept_by = |peer: &String| answers.get(peer).filter(|it| it.is_sure)?.kept.farewell.as_ref();
         let holds = |farewell: &&Farewell| {
             (farewell.standing, farewell.members) == (standing, configuration.since)
