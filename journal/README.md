@@ -39,6 +39,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Scheduling by real conflicts](scheduling.md). Superseded: the schedule was [removed](turns.md).
 - [The builder alone, on quiet cores](builder-on-quiet-cores.md)
 - [The builder's limits](builder-roofline.md)
+- [What is left of the builder's cost](builder-costs.md)
 - [Queues for market makers](queues.md)
 - [Forecasting counters](forecasts.md)
 - [Hops, fitted offers and slow bundles](hops.md)
@@ -57,6 +58,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Relayed reads](relayed-reads.md). Partly superseded by the next entry.
 - [Cold reads off the common path](cold-reads-off-the-path.md)
 - [The tail of a cold read](cold-read-tail.md)
+- [Wide groups for a builder's cold reads](wide-groups.md)
 
 ## Load and refusals
 
@@ -98,6 +100,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [Getting new receipts after a reorg](receipts-after-a-reorg.md)
 - [Long backlogs: a big reorg, and a takeover on top of it](long-backlogs.md). Partly superseded: its unbounded waits now have [a last deadline](receipts-and-refusals.md#after-a-takeover).
 - [Judging a node by its work and its cores](work-done.md)
+- [Keeping a redo on the workers](redo-on-workers.md)
 
 ## The log
 
@@ -159,6 +162,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [The bridge's keys and freezes](bridge-keys-and-freezes.md)
 - [How the bridge reads and sends on Ethereum](bridge-reads-and-sends.md)
 - [Which copy of a send succeeds](which-copy-succeeds.md)
+- [One rule of freshness](one-rule-of-freshness.md)
+- [A slow gateway, voter or link](standing-aside.md)
 
 ## Operating
 
@@ -190,6 +195,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [The full size](full-size.md)
 - [The full size, with shares and the stream](full-size-with-shares.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Tracing a send](tracing-a-send.md)
 - [The stream and the makers' queues on one machine](stream-on-one-machine.md)
 - [The highest rate on separate machines](ceiling-on-machines.md)
 - [Where a transaction's CPU goes](cpu-by-role.md)

@@ -715,3 +715,5 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1854: chain nodes' tests removed files while the node wrote them](N1854-chain-tests-race-the-nodes-writes.md)
 - [N1855: a test listed exports while a killed publisher's write could still land](N1855-killed-publishers-last-write.md)
 - [N1856: a test shifted the slot numbers of a page that it had yet to reload](N1856-old-page-asks-during-its-reload.md)
+- [N1820: after a few stalls, one relay got all of a group's reads](N1820-late-relays-piled-on-one.md)
+- [N1860: after a vouch, the log can take over 10 s to serve (open)](N1860-slow-start-after-a-vouch.md)
