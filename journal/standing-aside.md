@@ -63,4 +63,4 @@ A starved leader alone moved nothing before either. Quicker resends added no nee
 - A WebSocket stays with its gateway.
 - When most gateways or three of five voters are starved, nothing better is left.
 - Chance can take one gateway out when a shared fault begins. It did in one of three runs with a lossy builder, and for 0.25 s in one of five with starved voters.
-- None of this has run on separate machines.
+- No mixed cluster was measured. An older peer's delayed acknowledgements may cause needless resends.

@@ -65,7 +65,7 @@ if (!skip) {
     };
     /** @param {string} url */
     const askAll = async (url) => {
-      assert.equal(await closed, 1013);
+      assert.equal(await Promise.race([closed, sleep(3_000)]), 1013);
       const replies = {
         payments: await ask(url, "flotilla_getPaymentsAfter", { to, fromBlock: "latest" }),
         list: await list(url),
@@ -106,7 +106,7 @@ if (!skip) {
     await eventually(async () => (await ask(url, "flotilla_getSlot", toHex(block - 1n))).result);
 
     // It takes a moment to find that there is no next block.
-    for (let tries = 0; tries < 50; tries++, await sleep(100)) {
+    for (let tries = 0; tries < 300; tries++, await sleep(100)) {
       const { result } = await ask(url, "flotilla_getPaymentsAfter", { to, fromBlock: toHex(block - 1n) });
       assert.deepEqual(result?.payments ?? [], []);
       assert.notEqual(result?.hasMore, false, "it lacks a payment that is 30 blocks old, and says that it has no more");

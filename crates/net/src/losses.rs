@@ -136,7 +136,9 @@ pub(crate) mod kernel {
             libc::getsockopt(stream.as_raw_fd(), IPPROTO_TCP, TCP_INFO, (&raw mut info).cast(), &mut length)
         };
         let lost = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups).cast_signed();
-        (status == 0).then_some(Packets { sent: info.tcpi_data_segs_out, lost })
+        // Kernels before 4.19 leave out the needless resends.
+        let is_whole = length as usize >= std::mem::offset_of!(tcp_info, tcpi_dsack_dups) + size_of::<u32>();
+        (status == 0 && is_whole).then_some(Packets { sent: info.tcpi_data_segs_out, lost })
     }
 }
 

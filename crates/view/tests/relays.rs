@@ -272,6 +272,13 @@ impl Rig {
         Self { shards: Shards::new(&rig.world.network(READER, Role::Gateway), &rig.cluster), ..rig }
     }
 
+    /// A builder's, whose groups are narrow because the nodes share a machine.
+    fn narrow(nodes: usize, copies: usize) -> Self {
+        let mut rig = Self::new(nodes, copies);
+        rig.cluster.nodes.iter_mut().for_each(|node| node.host = "one".into());
+        Self { shards: Shards::new(&rig.world.network(READER, Role::Builder), &rig.cluster), ..rig }
+    }
+
     /// `vetter` gives each relay's, and the reader's.
     fn vetted(nodes: usize, copies: usize, vetter: impl Fn(usize) -> Vetter) -> Self {
         let mut specs = specs(Role::Chain, nodes);
@@ -389,7 +396,7 @@ async fn a_small_cluster_is_read_directly() {
 
 #[tokio::test(start_paused = true)]
 async fn with_512_nodes_a_round_or_a_poll_is_16_requests_and_a_lone_key_goes_directly() {
-    let rig = Rig::of_gateway(512, 2);
+    let rig = Rig::narrow(512, 2);
     assert_eq!(rig.read(keys(0..2000)).await.longest(), ONE_WAY * 4);
     assert_eq!(rig.reader_calls(), 16);
     assert_eq!(rig.shards.progress().await, Some(6));
@@ -428,10 +435,12 @@ async fn polls_connect_every_relay_to_its_group_and_then_ask_few_nodes_at_a_time
 
 #[tokio::test(start_paused = true)]
 async fn paced_reads_go_at_once_when_few_and_keep_to_a_budget_when_many() {
-    for (keys_a_ms, longest, most_calls) in
-        [(1, 2, 1_000), (14, 5, 14_000 + 4_000), (200, 11, 4_600 * (10 + 1))]
+    let narrow = [(1, 6, 1_300), (14, 9, 13_000 + 4_000), (200, 9, 252 * (256 + 16))];
+    let wide = [(1, 2, 1_000), (14, 5, 14_000 + 4_000), (200, 11, 4_600 * (10 + 1))];
+    let rigs = narrow.map(|row| (Rig::narrow(512, 2), row));
+    for (rig, (keys_a_ms, longest, most_calls)) in
+        rigs.into_iter().chain(wide.map(|row| (Rig::new(512, 2), row)))
     {
-        let rig = Rig::new(512, 2);
         let read = async |ms: u64| {
             sleep(millis(ms)).await;
             let ((reader, mut answers), started) = (tokio::sync::mpsc::unbounded_channel(), Instant::now());
@@ -498,9 +507,13 @@ async fn an_owner_that_is_always_a_little_late_is_seldom_asked() {
 /// The load is that of 512 nodes at 40,000 transactions a second, and each node stalls for 1.5% of the time.
 #[tokio::test(start_paused = true)]
 async fn stalls_of_single_nodes_hardly_show_in_the_tail_and_cost_few_requests() {
+    assert_stalls_hardly_show(Rig::narrow(512, 2)).await;
+    assert_stalls_hardly_show(Rig::new(512, 2)).await;
+}
+
+async fn assert_stalls_hardly_show(rig: Rig) {
     const KEYS_A_MS: u64 = 46;
     const SECONDS: u64 = 4;
-    let rig = Rig::new(512, 2);
     *rig.world.noise.lock() = Some(Noise { random: StdRng::seed_from_u64(1), stalls: HashMap::new() });
     let (reader, mut answers) = tokio::sync::mpsc::unbounded_channel();
     let began = Instant::now();
@@ -680,7 +693,7 @@ async fn when_every_node_is_slow_readers_learn_to_wait() {
 #[tokio::test(start_paused = true)]
 async fn at_the_limit_nothing_goes_and_later_reads_join_one_request_for_each_group() {
     for (nodes, groups) in [(4, 4), (512, 16)] {
-        let rig = Rig::of_gateway(nodes, 1);
+        let rig = Rig::narrow(nodes, 1);
         let mut reads = Vec::new();
         for newest in 10..20 {
             reads.push(rig.shards.read(0..=newest, keys(0..600)).count());
@@ -697,7 +710,7 @@ async fn at_the_limit_nothing_goes_and_later_reads_join_one_request_for_each_gro
 #[tokio::test(start_paused = true)]
 async fn a_large_read_is_split_into_requests_of_at_most_4096_keys() {
     for (nodes, requests) in [(1, 10), (64, 16)] {
-        let rig = Rig::of_gateway(nodes, 1);
+        let rig = Rig::narrow(nodes, 1);
         rig.read(keys(0..40_000)).await.longest();
         assert_eq!(rig.reader_calls(), requests);
     }

@@ -172,9 +172,13 @@ test("two attesters that object drop a true checkpoint", async () => {
 test("a builder that cannot read Ethereum takes payments only on the lease that it has saved", async (t) => {
   // The lease ends two delays and three hours after the last checkpoint that pays, and needs a new one that has waited out its delay.
   await without(["relayer"], async () => {
-    const end = Number(await portal.read("postedAt", [await last()])) + 2 * DELAY + 3 * 3600;
-    await pass(end + 180 - Number((await ethereum.getBlock()).timestamp));
-    await eventually(refusesPayments);
+    // A checkpoint that the relayer had sent may still be mined.
+    await eventually(async () => {
+      const end = Number(await portal.read("postedAt", [await last()])) + 2 * DELAY + 3 * 3600;
+      const left = end + 180 - Number((await ethereum.getBlock()).timestamp);
+      if (left > 0) await pass(left);
+      return refusesPayments();
+    });
   });
   await eventually(async () => !(await portal.read("isPayable", [await last()])));
   await pass(DELAY);

@@ -170,7 +170,9 @@ async fn known_n81_lookups_are_answered_while_a_lost_index_is_rebuilt() {
     rig.start("whole", Filled(0)).await;
     let last = rig.wait_for_final("whole").await;
     // Until a lookup fails, nothing shows that the index is lost.
-    rig.advance_until("it caches the index", async |rig| !rig.files("whole", "index").is_empty()).await;
+    let is_whole = |file: &String| !file.ends_with(".draft");
+    rig.advance_until("it caches the index", async |rig| rig.files("whole", "index").iter().any(is_whole))
+        .await;
     for folder in [rig.archived().join("shards/index"), rig.store("whole").join("index")] {
         let paths = fs::read_dir(folder).unwrap().map(|chunk| chunk.unwrap().path());
         // The node stops if a file goes while it writes that.

@@ -48,6 +48,7 @@ fn a_starved_gateway_has_its_balancer_pass_it_over_until_it_is_needed() {
         })
     };
     let is_aside = |status, text: &str| status == 503 && text.contains("stands aside");
+    until("it serves", || (check(&public).0 == 200).then_some(()));
     starve_until("it turns clients away", &public, &|status, text, closes| is_aside(status, text) && closes);
     starve_until("its own port agrees", &own, &|status, text, _| is_aside(status, text));
     until("it still serves", || cluster.gateway(2).answers().then_some(()));
