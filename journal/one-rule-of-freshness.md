@@ -21,8 +21,6 @@ Two stores that lack the next slot show nothing, since both may have stopped. Bu
 
 | Option | Outcome |
 |---|---|
-| The newest block's timestamp alone, at the usual delay | It has no room for finality, publishing and indexing that are steadily slow, as under full load. |
+| The newest block's timestamp alone, at the usual delay | **Chosen.** A server is behind once finality, publishing and indexing together are 10 s late. |
 | The time since a slot last arrived, alone | It needs no right clock. But a new server has seen none arrive, and two stores that drain a backlog together would pass as current. |
-| Both | **Chosen.** A slot that was seen to arrive may be as old as the window of unfinal slots. One that was there at the start gets only the usual delay. |
-
-These were weighed by reading, and only the last was built.
+| Both | Built first. A slot that was seen to arrive could be as old as the window of unfinal slots, so slow stores passed for current while 67 s behind ([N1880](bugs/N1880-slow-store-passes-for-current.md)). |

@@ -717,3 +717,9 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1856: a test shifted the slot numbers of a page that it had yet to reload](N1856-old-page-asks-during-its-reload.md)
 - [N1820: after a few stalls, one relay got all of a group's reads](N1820-late-relays-piled-on-one.md)
 - [N1860: after a vouch, the log can take over 10 s to serve (open)](N1860-slow-start-after-a-vouch.md)
+- [N1880: with a slow store, a history server said that it was current while 67 s behind](N1880-slow-store-passes-for-current.md)
+- [N1881: a move of the log's leader took out the gateway beside the old one](N1881-moved-leader-takes-a-gateway-out.md)
+- [N1882: if the other gateways die while one stands aside, none is ready for 3 s (open)](N1882-no-gateway-ready-for-3-s.md)
+- [N1883, N1884: a history server can refuse though it has every final block (open)](N1883-history-server-refuses-while-current.md)
+- [N1885: `import` refused a dump whose `block` was a number](N1885-import-refuses-a-plain-block.md)
+- [N1886: `plan` takes other spellings of a zone or host for another (open)](N1886-zones-that-differ-in-punctuation.md)

@@ -55,9 +55,12 @@ pub struct Summary {
     pub height: Option<u64>,
 }
 
+/// A dump's `block`.
 #[derive(Deserialize)]
-struct AnvilBlock {
-    number: U64,
+#[serde(untagged)]
+enum Block {
+    Anvil { number: U64 },
+    Other(IgnoredAny),
 }
 
 pub struct Parser<'a> {
@@ -209,7 +212,10 @@ impl<'de> Visitor<'de> for Top<'_, '_> {
                 }
                 "block" | "best_block_number" => {
                     let height = match &*name {
-                        "block" => map.next_value::<Option<AnvilBlock>>()?.map(|block| block.number),
+                        "block" => match map.next_value()? {
+                            Block::Anvil { number } => Some(number),
+                            Block::Other(_) => None,
+                        },
                         _ => map.next_value()?,
                     };
                     reading.summary.height = reading.summary.height.max(height.map(|it| it.to()));

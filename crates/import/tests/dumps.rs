@@ -189,6 +189,7 @@ fn every_form_of_one_state_gives_the_same_objects() {
         json!(accounts).to_string(),
         json!({"config": {"chainId": 1}, "nonce": "0x42", "alloc": accounts}).to_string(),
         json!({"block": {"number": "0x7"}, "accounts": accounts, "blocks": []}).to_string(),
+        json!({"block": 7, "accounts": accounts}).to_string(),
     ] {
         assert_eq!(place.import(&form).unwrap().0, hash, "{form:.200}");
     }

@@ -114,7 +114,7 @@ impl Reader {
             (*self.head.lock(), next) = (Some(origin), origin.slot);
             let age =
                 (UNIX_EPOCH + Duration::from_secs(info.header.env.timestamp)).elapsed().unwrap_or_default();
-            *self.next_due.lock() = next_due(&self.index.params, asked_at, age, known.is_some());
+            *self.next_due.lock() = next_due(&self.index.params, asked_at, age);
             self.freshness.lock().is_in_doubt = false;
             if matches!(self.held(next + self.lag()), Ok(Held::Neither)) {
                 self.note_none_later(asked_at);
@@ -210,12 +210,10 @@ impl Reader {
 }
 
 /// A network seals on the clock, so each final slot is due a slot after the last. That one was `found_at` this `age`, by its
-/// timestamp. One that was seen to arrive may have waited as long as any can. One that was there already may have been for
-/// long, so it is taken to have become final as early as usual.
-fn next_due(params: &Params, found_at: Instant, age: Duration, has_arrived: bool) -> Option<Instant> {
+/// timestamp. Late finality looks just like slow stores, so it is taken to have become final as early as usual.
+fn next_due(params: &Params, found_at: Instant, age: Duration) -> Option<Instant> {
     let slots = |count: Slot| Duration::from_millis(params.slot_ms.saturating_mul(count));
-    let unfinal = if has_arrived { params.max_unfinal_slots } else { FINALITY_DEPTH };
-    (found_at + slots(1)).checked_sub(age.saturating_sub(slots(unfinal + 1)))
+    (found_at + slots(1)).checked_sub(age.saturating_sub(slots(FINALITY_DEPTH + 1)))
 }
 
 impl History for Reader {
@@ -296,12 +294,10 @@ mod tests {
     fn the_next_slot_is_due_a_slot_after_one_that_came_in_time_and_is_overdue_after_an_old_one() {
         let params = Params { slot_ms: 1_000, max_unfinal_slots: 30, ..Params::default() };
         let start = Instant::now();
-        let due = |age, has_arrived| {
-            let due =
-                next_due(&params, start + Duration::from_secs(1_000), Duration::from_secs(age), has_arrived);
+        let due = |age| {
+            let due = next_due(&params, start + Duration::from_secs(1_000), Duration::from_secs(age));
             (due.unwrap() - start).as_secs()
         };
-        assert_eq!([0, 5, 31, 32, 631].map(|age| due(age, true)), [1_001, 1_001, 1_001, 1_000, 401]);
-        assert_eq!([0, 5, 6, 31, 605].map(|age| due(age, false)), [1_001, 1_001, 1_000, 975, 401]);
+        assert_eq!([0, 5, 6, 31, 605].map(due), [1_001, 1_001, 1_000, 975, 401]);
     }
 }

@@ -38,7 +38,9 @@ pub struct Meter {
     periods: VecDeque<(Instant, [Duration; 3])>,
     /// The totals at times within the window.
     packets: VecDeque<(Instant, [Packets; 2])>,
+    /// To this leader.
     quickest_round_trip: Option<(Instant, Duration)>,
+    leader: String,
 }
 
 impl Meter {
@@ -51,8 +53,10 @@ impl Meter {
         *worst = delay.max(*worst);
     }
 
-    pub fn note_round_trip(&mut self, took: Duration, now: Instant) {
-        self.quickest_round_trip.take_if(|(at, quickest)| took <= *quickest || now >= *at + ROUTE_LIFE);
+    pub fn note_round_trip(&mut self, leader: String, took: Duration, now: Instant) {
+        let has_moved = std::mem::replace(&mut self.leader, leader) != self.leader;
+        self.quickest_round_trip
+            .take_if(|(at, quickest)| has_moved || took <= *quickest || now >= *at + ROUTE_LIFE);
         let (_, quickest) = *self.quickest_round_trip.get_or_insert((now, took));
         self.note(Sign::RoundTrip, took - quickest, now);
     }
@@ -118,9 +122,21 @@ mod tests {
     fn a_far_gateway_is_not_late_but_one_with_a_standing_queue_is() {
         let (mut meter, start) = (Meter::default(), Instant::now());
         let mut during = |steps: std::ops::Range<u64>, took| {
-            steps.clone().for_each(|at| meter.note_round_trip(MS(took), start + MS(500 * at)));
+            steps
+                .clone()
+                .for_each(|at| meter.note_round_trip("log-0".into(), MS(took), start + MS(500 * at)));
             meter.delays(start + MS(500 * steps.end))[Sign::RoundTrip as usize]
         };
         assert_eq!([during(0..20, 200), during(20..200, 270), during(200..800, 270)], [0, 70, 0].map(MS));
+    }
+
+    #[test]
+    fn nor_is_one_whose_leader_has_moved_away() {
+        let (mut meter, start) = (Meter::default(), Instant::now());
+        for at in 0..40 {
+            let (leader, took) = if at < 20 { ("log-0", 1) } else { ("log-1", 90) };
+            meter.note_round_trip(leader.into(), MS(took), start + MS(500 * at));
+            assert_eq!(meter.delays(start + MS(500 * at)), Delays::default());
+        }
     }
 }

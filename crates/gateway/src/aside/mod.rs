@@ -48,8 +48,8 @@ impl Aside {
         self.meter.lock().note(sign, delay, Instant::now());
     }
 
-    pub fn note_round_trip(&self, took: Duration) {
-        self.meter.lock().note_round_trip(took, Instant::now());
+    pub fn note_round_trip(&self, leader: String, took: Duration) {
+        self.meter.lock().note_round_trip(leader, took, Instant::now());
     }
 
     /// Whether HTTP clients should connect again, which a balancer of connections needs to move them.

@@ -324,8 +324,8 @@ impl Sender {
         let this = &*self;
         let ask = || async move {
             let asked = Instant::now();
-            let (index, answered) = (this.ask_log().await?.index, Instant::now());
-            this.aside.note_round_trip(answered - asked);
+            let (Status { index, leader, .. }, answered) = (this.ask_log().await?, Instant::now());
+            this.aside.note_round_trip(leader, answered - asked);
             Some(async move {
                 this.mirror.reach(index).await;
                 this.aside.note(Sign::Follower, answered.elapsed());
