@@ -1,6 +1,6 @@
 # Keeping a redo on the workers
 
-Only a calm redo of light transactions ran on the workers. The aims were heavy calls side by side, a calm redo's rate after any fault, and 400,000 in 1.5 s. **The first is met. The others are missed.**
+Only a calm redo of light transactions ran on the workers. The aims were heavy calls side by side, a calm redo's rate after any fault, and 400,000 in 1.5 s. **The first is met in part. The others are missed.**
 
 ## How it was timed
 
@@ -16,6 +16,18 @@ The `pipeline` example in the dev profile, with the builder, its log and the sta
 | **Calm:** 192,000, s | 1.36 / 1.49 / 1.34 | 1.34 / 1.68 / 1.45 | 1.1: 40 µs each |
 
 The calm redo has 15% more frames, since loans now end where abandoned frames do ([N1604](bugs/N1604-call-passes-the-redo.md)). It may be a few percent slower.
+
+A whole cluster on 32 quiet cores then took turns with these changes alone, e0e0c2a3 against cabe519d. All runs were checked.
+
+| Runs 1 / 2 / 3 | Before | After |
+|---|---|---|
+| `heavy-redo.toml`: 77,000 redone, s | 34.4 / 36.7 / 30.7 | 20.7 / 17.7 / 22.3 |
+| Refused, of 400,000 | 197,028 / 196,213 / 198,113 | 117,298 / 96,782 / 124,393 |
+| The first receipt after the reorg, ms | 137 / 174 / 92 | **480 / 470 / 423** |
+| `three-failures.toml`: 346,000 redone, s | 3.0 / 2.7 / 2.4 | 2.6 / 2.5 / 2.6 |
+| Refused | None | 352 / 0 / 0 |
+
+So 9 s of heavy traffic still take twice as long to redo, and all six of those runs refused too slowly.
 
 ## Heavy calls
 
@@ -42,6 +54,8 @@ It also needs no trial, unless a redo was under way at the fence or another buil
 One frame of them at a time runs among the loans, with the owed keys withheld. If it would write an owed key it is discarded, the loans go on, and the sequencer runs the next such frame itself. That happened once in a run of 61,000.
 
 I expected more. At 25,000 new sends a second there was no gain: 1.95 and 2.65 s before, and 2.24 and 2.05 after. So many queue that the redo already took turns of up to a second. The sequencer's paths stay for trials, rulings, contended frames and stale slots.
+
+A model tester left one lead, from reading: after a takeover only the open slot's halfway writes are hidden, so a redo that overflows its slot there might show N1604 again.
 
 ## Not built: a shorter trial after a takeover
 

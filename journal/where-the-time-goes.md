@@ -93,14 +93,69 @@ This is one checked run of 452d2d79, which has 0.6.0's nodes. It cost 344 core-h
 - **Larger frames ended the fall under overload, and cost waiting.** Offered 100,000 and 140,000, it served 95,000 and 96,000, where the first run served 92,000 and 78,000. The median outcomes took 170 and 234 ms, where they had taken 125 and 189. These are single, unchecked runs on different hosts.
 - The 0.6 s "pause" at a voter's power loss is the report's measure. Cutting the power took 600 ms, and the first receipt came 27 ms later.
 
+## The third run's question
+
+With [wide groups](wide-groups.md), [gateways that stand aside](standing-aside.md), [quicker encoding](builder-costs.md) and [the redo on the workers](redo-on-workers.md), do 64 chains of 50 GB meet the conditions at 40,000 tx/s, and what do the three failures cost? No smaller cluster holds that state.
+
+## The third table
+
+This is one checked run of c51076f1, which [traces sends](tracing-a-send.md). It cost 380 core-hours, of which 87 went on the comparison below. There were 476 chain machines, and the main roles took the quietest of 23. No machine lost power. The generators passed over a gateway whose `/ready` failed, as a balancer would.
+
+**`check` found no violation in 30 million transactions, and none was refused while calm. It missed the conditions in 2 of 60 windows,** with 103 and 141 ms. The hosts were about as busy as in the first run, so the tables still do not compare builds.
+
+| Phase | The limit, and how it is counted | Typical, or half the machines | 90% | Slowest 1%, or the last | Why the last were last |
+|---|---|---|---|---|---|
+| **A send's receipt** | **10.5 ms:** [eight hops and a sync](tracing-a-send.md#the-answer-no-wait-is-hidden) | **28 ms;** 21 to 33 by window | | **54** in the median window, and 141 in the worst | A sending gateway's host. It stood aside, but only after 1 to 2 s |
+| One that needs no cold read, as half do | 8.5 | 23 | | 54 | |
+| In a gateway, before the builder | 0.05 | 0.3 | | 4.9 | |
+| Its cold keys, if it lacks any | 2.5 | 8.9 | | 23 | Four hops, and the slowest owner. The read itself takes 0.3 |
+| Waiting for the next frame | 0 | 2.3 | | | A frame starts every 5 ms |
+| Executing a frame of 210; encoding it | 0.3; 0.2 | 3.3; 0.8 | | 10; 5.3 | The first includes two hand-offs |
+| The third voter's sync | 1.3: the median sync | 1.5 | | 5.9 | |
+| The other six hops, and their wake-ups | 6 | About 14, of the mean's 28 | | | Clocks drifted by 6 ms, so only their sum is known |
+| **A send's finality** | **11.25 s** | **11.33 s** | | 17.5 s, with the reorg | Rule 4 |
+| Verifying a slot | 0.4 s | 1.3 s | | | |
+| A chain node's own time to apply a slot | 0.03 s | 0.03 s | 0.08 | 0.69 | One machine, whose reads were slow too |
+| To store a final slot | 0.01 s | 0.01 s | 0.02 | 0.07 | |
+| **Redoing 396,000** | 0.6 s | | | **5.0 s** | The builder, which had taken over 30 s before |
+| **Starting** | 75 to 95 s | 113 s | 156 | 195 | Not traced |
+
+| Share of cores, in the calm 480 s from 140 s on | Computing | Sending | On disk | Withheld | Waiting | For what |
+|---|---|---|---|---|---|---|
+| The builder | 32% | 23% | 0 | 5% | 39% | Sends, and cold keys |
+| Sending gateways | 12% | 13% | 0 | 5 to 9% | 69% | Sends, and commits |
+| Full gateways, which had no sends | 9% | 14% | 0 | 13 and 23% | 66 and 51% | Frames |
+| Voters | 10% | 19% | 2% | 5 to 9% | 61% | Shares |
+| Verifiers | 10% | 4% | 0 | 7% | 79% | The next seal |
+| The median chain machine | 3% | 6% | 0 | 2% | 87% | The next seal, and reads |
+| **The builder, in the redo** | 48% | 26% | 0 | 3% | 23% | Its turn, which was taken 50 to 78% of the time |
+
+A receipt came 26 ms after the builder's crash, and 29 ms after its pause. The crash refused 258 sends, the reorg 24,120, and the pause none.
+
+### The old builder beside the new
+
+Afterwards both builders were restarted for each run of 20 s, with c0982674's program or the new one. So their caches were empty. The runs were unchecked, and all other nodes were new.
+
+| At 40,000 tx/s | Old | New |
+|---|---|---|
+| Median receipt, ms | 56, 49, 64 | 45, 46, and **half refused** |
+| A cold read's median | 12.7, 12.8, 14.2 | 12.7, 11.6, 38 to 44 |
+| Its p99 | 44, 43, 40 | 31, 29, 70 to 80 |
+| Encoding a frame, mean | 2.2, 2.0, 3.0 | 1.8, 1.6, 7 to 10 |
+| The builder's machine, µs a transaction | 109, 108, 97 | 114, 114, 150 |
+| Withheld from it | 9, 6, 21% | 10, 9, **50%** |
+
+Wide groups shorten a cold read's tail by a third, and hardly its median, for 10 to 25% more packets at the builder. In the third new run the hosts withheld half of both builders' cores, so a handover did not help. Offered 150,000, the new one then served 55,000 with 27% withheld, and the old one's run never began. **So the ceiling was not measured again.**
+
 ## What stands in the way
 
 | Aim | Measured | In the way | What would move it |
 |---|---|---|---|
-| A p50 within twice the limit: 18 ms | 30 to 36 | Hops. A cold read takes 10 ms for 0.5 of work, and about 17 ms lie where no timer is | Direct reads, if the builder's link can carry the packets. Timers on the hops first |
-| A p99 of 100 ms in every window | 43 and 20 windows of 60 | A send stays with one gateway, and waits out whatever befalls that machine or its link | Cores that no other tenant shares. Or a client that sends late bytes to a second gateway, which stock clients do not |
-| No refusal in a fault | 1.1 million | Nothing moves the job from a slow builder | Hand over when a builder's cores are withheld and a standby's are not. That needs false alarms measured first, so it was not put into the release's last hour |
-| 200,000 tx/s | 96,000 | The builder takes 62 µs of its machine a transaction, of which the network is a third | [20 µs in all](builder-roofline.md). Encoding a frame takes 12 |
+| A redo of 400,000 in 1.5 s | 5.0 s | The builder redid 80,000 a second with three quarters of its machine, a third of that in the kernel. It also took in 174,000 new sends meanwhile | Only [cheaper frames](redo-on-workers.md#what-stands-in-the-way-of-15-s), and then to about 2.5 s |
+| 150,000 tx/s, at 40 µs | 96,000 and 62 µs in the second run. These changes save about 2 µs | [A flat profile](builder-costs.md), and the network's third | Fewer threads that touch each transaction |
+| A cold read in 5 ms | 8.7 | A relay doubles the hops, and direct reads would take 30,000 requests a second | Cheaper packets |
+| A median of 18 ms | 28 | Eight hops that take 1 to 2 ms each here, and 6 ms in which a frame gathers, executes and is encoded | [Three changes of design](tracing-a-send.md#what-would-move-it), of about 2 ms each |
+| No window over 100 ms | 2 of 60 | A gateway needs 1 to 2 s to find that it is slow, and has a quarter of the sends | Cores that no other tenant shares |
 
 Finality is at its limit.
 

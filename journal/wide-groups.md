@@ -6,7 +6,7 @@ This changes the groups of [relayed reads](relayed-reads.md), and the hedges of 
 
 At full size a cold read took 10 to 11 ms at the median and 25 to 36 at the p99, for 0.5 ms of work. The aim was 5.
 
-**Wide groups have not yet run on separate machines. Their waits here are from a model,** `crates/view/examples/reads.rs`: the real reader and relays, on 512 machines of one core, with a clock that steps by 50 µs. A hop takes 1 ms on average, and a packet takes 80 to 160 µs of each end's core. A tenth of the machines are starved, and the rest stall for 1% of the time. I set those so that the old code's median was near the measured one. It has no seals, witnesses, handshakes or stalls of the builder, and its tail is shorter than the real one.
+[At full size](where-the-time-goes.md#the-old-builder-beside-the-new) wide groups shortened the p99 by a third, and hardly the median. **The waits here are from a model,** `crates/view/examples/reads.rs`: the real reader and relays, on 512 machines of one core, with a clock that steps by 50 µs. A hop takes 1 ms on average, and a packet takes 80 to 160 µs of each end's core. A tenth of the machines are starved, and the rest stall for 1% of the time. I set those so that the old code's median was near the measured one. It has no seals, witnesses, handshakes or stalls of the builder, and its tail is shorter than the real one.
 
 ## The limit
 
