@@ -4,7 +4,7 @@
 
 At full size the builder's machine took [62 µs a transaction](where-the-time-goes.md), a third of it in the kernel and tunnels. The aim was 40. **It is missed:** these changes save about 2 µs by their own timers, and about half a millisecond of a receipt's wait.
 
-All figures are from five shared cores of a machine at a load average of 150 to 300, in the dev profile. The same build's CPU time varied by a tenth between runs. Nothing here ran on separate machines.
+All figures are from five shared cores of a machine at a load average of 150 to 300, in the dev profile. The same build's CPU time varied by a tenth between runs. [The trace of a send](tracing-a-send.md#what-was-tried) has the helpers' gain on separate machines.
 
 ## The profile
 

@@ -99,20 +99,20 @@ With [wide groups](wide-groups.md), [gateways that stand aside](standing-aside.m
 
 ## The third table
 
-This is one checked run of c51076f1, which [traces sends](tracing-a-send.md). It cost 380 core-hours, of which 87 went on the comparison below. There were 476 chain machines, and the main roles took the quietest of 23. No machine lost power. The generators passed over a gateway whose `/ready` failed, as a balancer would.
+This is one checked run of c51076f1, which [traces sends](tracing-a-send.md). It cost 380 core-hours, of which 90 went on the comparison below. There were 476 chain machines, and the main roles took the quietest of 23. No machine lost power. The generators passed over a gateway whose `/ready` failed, as a balancer would.
 
-**`check` found no violation in 30 million transactions, and none was refused while calm. It missed the conditions in 2 of 60 windows,** with 103 and 141 ms. The hosts were about as busy as in the first run, so the tables still do not compare builds.
+**`check` found no violation in 30 million transactions, and none was refused while calm. It missed the conditions in 2 of 60 windows,** with 103 and 141 ms. The hosts were busier than in the first run and quieter than in the second, so the tables still do not compare builds.
 
 | Phase | The limit, and how it is counted | Typical, or half the machines | 90% | Slowest 1%, or the last | Why the last were last |
 |---|---|---|---|---|---|
-| **A send's receipt** | **10.5 ms:** [eight hops and a sync](tracing-a-send.md#the-answer-no-wait-is-hidden) | **28 ms;** 21 to 33 by window | | **54** in the median window, and 141 in the worst | A sending gateway's host. It stood aside, but only after 1 to 2 s |
+| **A send's receipt** | **10.5 ms:** [eight hops and a sync](tracing-a-send.md#the-answer-no-wait-is-hidden) | **28 ms;** 21 to 33 by window | | **54** in the median window, and 141 in the worst | A slow sending gateway. It stood aside only in the second bad window |
 | One that needs no cold read, as half do | 8.5 | 23 | | 54 | |
 | In a gateway, before the builder | 0.05 | 0.3 | | 4.9 | |
 | Its cold keys, if it lacks any | 2.5 | 8.9 | | 23 | Four hops, and the slowest owner. The read itself takes 0.3 |
 | Waiting for the next frame | 0 | 2.3 | | | A frame starts every 5 ms |
 | Executing a frame of 210; encoding it | 0.3; 0.2 | 3.3; 0.8 | | 10; 5.3 | The first includes two hand-offs |
 | The third voter's sync | 1.3: the median sync | 1.5 | | 5.9 | |
-| The other six hops, and their wake-ups | 6 | About 14, of the mean's 28 | | | Clocks drifted by 6 ms, so only their sum is known |
+| The other six hops, and their wake-ups | 6 | About 12, of the mean's 28 | | | Clocks drifted by 6 ms, so only their sum is known |
 | **A send's finality** | **11.25 s** | **11.33 s** | | 17.5 s, with the reorg | Rule 4 |
 | Verifying a slot | 0.4 s | 1.3 s | | | |
 | A chain node's own time to apply a slot | 0.03 s | 0.03 s | 0.08 | 0.69 | One machine, whose reads were slow too |
@@ -155,7 +155,7 @@ Wide groups shorten a cold read's tail by a third, and hardly its median, for 10
 | 150,000 tx/s, at 40 µs | 96,000 and 62 µs in the second run. These changes save about 2 µs | [A flat profile](builder-costs.md), and the network's third | Fewer threads that touch each transaction |
 | A cold read in 5 ms | 8.7 | A relay doubles the hops, and direct reads would take 30,000 requests a second | Cheaper packets |
 | A median of 18 ms | 28 | Eight hops that take 1 to 2 ms each here, and 6 ms in which a frame gathers, executes and is encoded | [Three changes of design](tracing-a-send.md#what-would-move-it), of about 2 ms each |
-| No window over 100 ms | 2 of 60 | A gateway needs 1 to 2 s to find that it is slow, and has a quarter of the sends | Cores that no other tenant shares |
+| No window over 100 ms | 2 of 60 | One gateway has a quarter of the sends, and can spoil a p99 before its delays are long enough for it to stand aside | Cores that no other tenant shares |
 
 Finality is at its limit.
 
