@@ -670,7 +670,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1730: `resend` gave a cached, revoked receipt as a success](N1730-resend-takes-a-cached-receipt.md)
 - [U4: payments went on for hours after the portal was paused (fixed in part)](U4-payments-went-on-in-a-pause.md)
 - [V3: viem called a repeated payment's nonce too low](V3-repeat-called-a-low-nonce.md)
-- [N1670: a farewell can outlive a start, and then vouches for a snapshot](N1670-farewell-outlives-a-start.md)
+- [N1670: a farewell could outlive a start, and then spoke for a voter that had moved on](N1670-farewell-outlives-a-start.md)
 - [N1604: a new call passed a redo, and read a value that a remaining transaction overwrote](N1604-call-passes-the-redo.md)
 - [N1501: a redo's overlapping frames deposed a healthy builder](N1501-redo-deposes-the-builder.md)
 - [N1583: a redo of heavy calls took two to three times as long as their slots had](N1583-heavy-redo.md)
