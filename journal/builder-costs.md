@@ -37,6 +37,18 @@ Each keeps every byte of a frame and of a share.
 
 **None of those differs by more than the noise.** The log shared the five cores, so helpers seldom found an idle one.
 
+A whole cluster on 32 quiet cores then took turns with these changes alone, cabe519d against 2126c020. All runs were checked.
+
+| Runs 1 / 2 / 3 | Before | After |
+|---|---|---|
+| At 40,000: median receipt, ms | 22.2 / 17.4 / 16.3 | 15.7 / 15.2 / 15.1 |
+| Its p99 | 112 / 57 / 51 | 38 / 50 / 35 |
+| All nodes' CPU, µs | 412 / 400 / 371 | 371 / 365 / 362 |
+| Served of 200,000 | 91,351 / 89,934 / 99,700 | 94,158 / 96,973 / 107,110 |
+| Its violations | None / a late outcome / `cross-chain-shed` | `cross-chain-shed` in all |
+
+The host was busier in two of the old build's turns, so only the wait's gain of about 1 ms is likely to be real.
+
 Helpers at first encoded contended frames too. `bots.toml` then served less in four pairs of five, by 3 to 19%, and 13% more in the other. That may be noise, but the next frame wants the same threads. So a frame that had other uses for them is encoded on one. With that rule, two more pairs at 35,000 took 1.21 and 1.65 ms to encode before, and 0.65 and 0.56 after. Their median waits were 18.7 and 25.7 ms, and then 17.1 and 15.5.
 
 **Shares.** The library's code is a polynomial's values at 0, 1, 2 and so on, so Lagrange's formula gives any share with no matrix. Horner's rule over the factors' bits needs only shifts and XORs, which the compiler vectorises for any processor. The library's own `simd-accel` was not taken: it builds for Haswell, and checks nothing at run time.

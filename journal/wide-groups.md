@@ -37,7 +37,7 @@ Nothing new is sent, so 0.6.0's relays serve as they are. Cells are a send's wai
 
 **It costs** the chain nodes half as many packets again at 40,000, and four times the connections: 8,600. A standby shares the builder's relays.
 
-At 200 keys a millisecond, the test of pacing allows wide groups 11 ms and narrow ones 9, because a request is for ten owners at most. Narrow groups keep all their old limits.
+At 200 keys a millisecond, the test of pacing allows wide groups 11 ms and narrow ones 9, because a request is for ten owners at most. Narrow groups keep their old limits, and [miss one](bugs/N1862-narrow-groups-tail.md).
 
 ## Each part alone, at 40,000
 

@@ -20,4 +20,6 @@
 
 **Cost.** A voter of a healthy cluster that reboots while the others lose their majority always waits now. With three voters it did so half of the time (N577). A voter that stopped as one of a bare majority waits if all the rest of that majority are gone, even if others have come back. A stop waits up to 0.5 s for a silent peer that would have been the spare one.
 
+**What is left,** by a model reviewer's reading. 0.6.0 notes no keepers, so a voter's first start after it can still pass them by, and so can a start that is vouched for. Only the first fix covers those, and it no longer has a test of its own.
+
 **Tests.** `a_farewell_never_speaks_for_a_voter_that_has_run_since_whatever_its_keeper_has_missed`, and `a_voter_whose_keeper_has_died_names_it_and_goes_on_at_a_vouch`.

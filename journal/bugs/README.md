@@ -724,3 +724,4 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1885: `import` refused a dump whose `block` was a number](N1885-import-refuses-a-plain-block.md)
 - [N1886: `plan` takes other spellings of a zone or host for another (open)](N1886-zones-that-differ-in-punctuation.md)
 - [N1861: a subscriber beside 256 unread ones did not get all its logs, once (open)](N1861-subscriber-lacked-logs-once.md)
+- [N1862: in narrow groups, the slowest cold reads take a little longer than they did (open)](N1862-narrow-groups-tail.md)
