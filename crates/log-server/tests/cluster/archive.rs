@@ -327,6 +327,9 @@ async fn an_old_log_that_forked_while_its_archive_was_away_stops_and_changes_not
     let journals = VOTERS.iter().flat_map(|voter| files(&log, voter, "raft"));
     let backup: Vec<_> = journals.map(|path| (std::fs::read(&path).unwrap(), path)).collect();
     let archived = archive_slots(&log, &mut builder, 6).await;
+    // A builder that ran on could tell the old disks of later frames, and they would rightly wait.
+    let last_archived = builder.records[archived as usize - 1].clone();
+    drop(builder);
     for voter in VOTERS {
         wipe(&mut log, voter).await;
     }
@@ -356,7 +359,7 @@ async fn an_old_log_that_forked_while_its_archive_was_away_stops_and_changes_not
         assert!(matches!(error, Error::Archive(ArchiveError::OtherRecord(_))), "{error}");
     }
     let newest = newest_in(log.archive.as_ref().unwrap()).await;
-    assert_eq!(*newest.header, builder.records[archived as usize - 1]);
+    assert_eq!(*newest.header, last_archived);
 }
 
 #[tokio::test(flavor = "multi_thread")]
