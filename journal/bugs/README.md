@@ -725,3 +725,5 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1886: `plan` takes other spellings of a zone or host for another (open)](N1886-zones-that-differ-in-punctuation.md)
 - [N1861: a subscriber beside 256 unread ones did not get all its logs, once (open)](N1861-subscriber-lacked-logs-once.md)
 - [N1862: in narrow groups, the slowest cold reads take a little longer than they did (open)](N1862-narrow-groups-tail.md)
+- [N1863: a test of a forked log left a witness running](N1863-test-left-a-witness-running.md)
+- [N1864: at twice the capacity, about one run in six has 2,000 late outcomes (open)](N1864-late-outcomes-at-twice-capacity.md)
