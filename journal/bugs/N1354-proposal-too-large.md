@@ -6,7 +6,7 @@
 
 **Fix.** A proposal also ends by its bytes.
 
-**What is left.** One frame alone passes the limit if it lists about 90,000 copies.
+**One frame alone** passed the limit if it listed about 90,000 copies. Each copy now counts towards the bytes at which a frame ends, so a frame lists at most about 50,000. Leaving copies out of the list was not chosen: a gateway that only sends would never hear of its copy's outcome. The test is `a_frame_ends_before_its_copies_are_too_many_for_an_entry_of_the_log`.
 
 **Test.** `a_proposal_ends_before_it_is_too_large_for_the_leader`.
 

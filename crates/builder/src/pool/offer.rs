@@ -25,6 +25,8 @@ use std::{
 /// The most transactions, and signed bytes, that are offered for one frame.
 pub const FRAME_TRANSACTIONS: usize = 2048;
 const FRAME_BYTES: usize = 640 << 10;
+/// What a frame's origins take for each further gateway that sent a transaction. They must fit in an entry of the log.
+const COPY_BYTES: usize = 13;
 /// A sender's turn is this long, unless the frame has room when everybody in its line has had one.
 const TURN: usize = 64;
 /// A sender with a long queue gets a turn after this many of the others'.
@@ -173,7 +175,7 @@ impl Pool {
             {
                 return;
             }
-            offer.bytes += pending.size as usize;
+            offer.bytes += pending.size as usize + COPY_BYTES * pending.sessions.len().saturating_sub(1);
             offer.gas = offer.gas.saturating_sub(pending.gas_limit.into());
             offer.len += 1;
             offer.turns[number].offered += 1;

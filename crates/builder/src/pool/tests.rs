@@ -54,6 +54,23 @@ fn transactions_go_in_order_of_arrival_and_keep_it_when_a_frame_has_no_room() {
 }
 
 #[test]
+fn a_frame_ends_before_its_copies_are_too_many_for_an_entry_of_the_log() {
+    let (now, mut pool) = (Instant::now(), Pool::default());
+    for nonce in 0..500 {
+        let mut sent = pending(1, nonce, 0, now);
+        sent.sessions = (0..400).map(|gateway| u64::MAX - gateway).collect();
+        pool.insert(sent).unwrap();
+    }
+    let mut origins = flotilla_protocol::Origins::default();
+    turn(&mut pool, now, |_| None)
+        .included
+        .iter()
+        .for_each(|it| origins.push(it.sessions[0], &it.sessions[1..]));
+    let bytes = flotilla_protocol::codec::encoded_len(&origins);
+    assert!((300_000..800_000).contains(&bytes), "they take {bytes} bytes of an entry's 1 MiB");
+}
+
+#[test]
 fn a_busy_lane_that_keeps_up_keeps_its_place_and_no_sender_gains_by_an_earlier_transaction() {
     let (now, mut pool) = (Instant::now(), Pool::default());
     let sent: Vec<_> = (0..100).flat_map(|nonce| [(1, 2 * nonce), (1, 2 * nonce + 1), (2, nonce)]).collect();
