@@ -11,3 +11,5 @@ Two networks that 0.4.0 planned still share their names, so a node's list now na
 **Test.** `one_networks_revocations_touch_no_key_of_another`, `a_nodes_list_counts_only_in_the_network_that_it_or_its_roster_names`.
 
 **Cost:** a new network's certificates have one more name, and its revocations are listed as `<name>@<tag>`. Those of a replaced authority already were. Not timed.
+
+**The rest.** A node no longer takes such a list for its own. It starts only if the operator's `revoked.json` has all of it, and otherwise says to copy that file or empty the directory. Obeying the list until the log answers was not chosen: a node may need a shut-out voter to reach the log, and revocations would have to shrink. The cost is one step in an upgrade from 0.4.0 or earlier. The same test covers it.

@@ -58,11 +58,20 @@ pub fn remembered(data_dir: &Path, network: B256) -> Result<Revocations> {
 }
 
 /// Names the network in an earlier release's list. This must come before the node writes its roster.
-pub fn migrate(data_dir: &Path, network: B256) -> Result<()> {
+///
+/// With no roster, nothing shows whose the list is. It may then revoke only what the operator's `known` list does.
+pub fn migrate(data_dir: &Path, network: B256, known: &Revocations) -> Result<()> {
     let path = data_dir.join(REVOCATIONS_FILE);
     let list = read(&path)?;
     if list.network.is_none() && path.exists() {
-        files::write_json(&path, &list.of(roster_file::network_in(data_dir).unwrap_or(network)))?;
+        let named = roster_file::network_in(data_dir);
+        ensure!(
+            named.is_some() || known.covers(&list.revoked),
+            "{} revokes keys, and does not say for which network. If this directory has always been this network's, copy the \
+             newest {REVOCATIONS_FILE} to beside config.toml. If not, empty it",
+            path.display()
+        );
+        files::write_json(&path, &list.of(named.unwrap_or(network)))?;
     }
     Ok(())
 }
@@ -101,7 +110,8 @@ mod tests {
             files::write_json(&dir.path().join(REVOCATIONS_FILE), &revoked).unwrap();
             has_roster.then(|| keep_roster(first));
             assert_eq!(remembered(dir.path(), second).unwrap() == revoked, !has_roster);
-            migrate(dir.path(), starts_in).unwrap();
+            assert_eq!(migrate(dir.path(), starts_in, &Revocations::default()).is_ok(), has_roster);
+            migrate(dir.path(), starts_in, &revoked).unwrap();
             keep_roster(second);
             assert_eq!(remembered(dir.path(), first).unwrap(), revoked);
             assert_eq!(remembered(dir.path(), second).unwrap(), Revocations::default());

@@ -73,7 +73,7 @@ pub fn run(Args { dir, name, data_dir, rules }: Args) -> Result<()> {
         let net = dir.network(&name)?;
         let revocations_file = data_dir.join(REVOCATIONS_FILE);
         let network = flotilla_protocol::RecordHeader::genesis(&cluster.params).hash();
-        migrate(&data_dir, network)?;
+        migrate(&data_dir, network, &net.revoked.get())?;
         net.revoked.add(&remembered(&data_dir, network)?);
         // So that the node honours them from its next start on, before the log answers.
         let keep = |revoked: Revocations| files::keep_json(revocations_file.clone(), contents(revoked).of(network));
