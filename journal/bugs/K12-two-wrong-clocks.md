@@ -35,3 +35,13 @@ The test is `up_asks_before_a_jump_of_over_a_day_and_makes_a_shorter_one`. A clo
 | Go on from the last timestamp, and never jump | Deadlines that passed during the stop would be honoured. |
 
 With one clock there is no second witness. Networks on several machines have the voters' clocks.
+
+## `up` no longer guesses
+
+The earlier attempts weighed only how long a gap to believe. Within one boot nothing need be believed, since the time since boot measures the stop. `up` notes the boot's id and its start by the wall clock in `run/boot.json`, once the network's time is its own. It vouches for a stop of any length if both still hold, to within a minute. Otherwise it has a planned network's allowance of an hour, and then waits and says why.
+
+**Cost.** After a reboot and a stop of over an hour, `up` needs `--vouch-time`. In return a stop of over a day with no reboot needs nothing.
+
+**The limit.** A clock that is ahead by less than the allowance is believed, as on any network. See [N677](N677-clocks-behind-after-a-stop.md).
+
+**Tests.** `up_asks_before_it_follows_a_clock_that_is_hours_ahead`, which was the expected failure, and `up_resumes_unasked_after_any_stop_that_the_time_since_boot_confirms`.

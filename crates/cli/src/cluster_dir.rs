@@ -85,6 +85,11 @@ impl ClusterDir {
         self.path.join("start.lock")
     }
 
+    /// The boot of this machine in which `up` last knew its clock to be right.
+    pub fn boot_note(&self) -> PathBuf {
+        self.path.join("run").join("boot.json")
+    }
+
     /// Exists once this voter has seen the network leave genesis.
     pub fn started(&self, voter: &str) -> PathBuf {
         self.lock(voter).with_extension("started")

@@ -24,6 +24,7 @@ mod monitor;
 mod node_lock;
 mod operator;
 mod origin;
+mod own_clock;
 mod pauses;
 mod revocations_file;
 mod roster_file;

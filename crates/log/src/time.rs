@@ -31,6 +31,9 @@ pub enum NetworkTime {
     Stopped {
         at: Duration,
         clocks: Duration,
+        /// What most clocks show, if that is not what the voters' do.
+        #[serde(default)]
+        others: Option<Duration>,
     },
     /// No voter has counted the time, and the median is not known.
     Disputed,
@@ -61,12 +64,18 @@ impl NetworkTime {
                 let (clocks, now) = (date(clocks), date(now));
                 format!("the voters' clocks show {clocks}, over an hour from the network's time, which goes on from {now}. {advice}")
             }),
-            Self::Stopped { at, clocks } if clocks < at => Some(format!(
+            Self::Stopped { clocks, others: Some(others), .. } => Some(format!(
+                "the voters' clocks show {}, but other nodes' show {}, so no transaction runs. If the voters' are right, run \
+                 `flotilla vouch --time`. If not, correct them",
+                date(clocks),
+                date(others)
+            )),
+            Self::Stopped { at, clocks, .. } if clocks < at => Some(format!(
                 "time stopped at {}, and the voters' clocks show {}, which is earlier, so no transaction runs. {advice}",
                 date(at),
                 date(clocks)
             )),
-            Self::Stopped { at, clocks } => Some(format!(
+            Self::Stopped { at, clocks, .. } => Some(format!(
                 "time stopped at {}, and the voters' clocks show {}. That gap, with any recent ones, is over an hour, so no \
                  transaction runs. {advice}",
                 date(at),

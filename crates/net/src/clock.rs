@@ -9,6 +9,12 @@ use std::{
 };
 use tokio::time::Instant;
 
+/// Names one boot of this machine. All processes on it share their clocks, whatever they call their host. A sandbox may
+/// hide it.
+pub fn boot_id() -> Option<String> {
+    std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()
+}
+
 #[derive(Clone, Default)]
 pub struct WallClock {
     skew_seconds: Arc<AtomicI64>,

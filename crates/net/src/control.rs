@@ -61,6 +61,11 @@ request!(Identify, "node.identify", ProcessId);
 pub struct ReadWallClock;
 request!(ReadWallClock, "node.wall_clock", Duration);
 
+/// Its machine's [`boot_id`](crate::boot_id). Release 0.6.0 does not answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NameMachine;
+request!(NameMachine, "node.machine", Option<String>);
+
 /// The revocations that the node honours. For voters, whose log may have forgotten them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListRevoked;
@@ -145,6 +150,7 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
         })
         .route_role(Role::Log, move |_, ListRevoked| ready(revoked.get()))
         .route_role(Role::Log, move |_, ReadWallClock| ready(wall.now()))
+        .route_role(Role::Log, |_, NameMachine| ready(crate::boot_id()))
         .route_if(|_| true, |_, Ping| ready(()))
         .route_if(|_| true, |_, FullPing(padding)| ready(padding))
         .route_role(Role::Log, move |_, Identify| ready(process))

@@ -33,7 +33,7 @@ mod wire;
 
 pub use alarm::Alarm;
 pub use client::host_calls_on;
-pub use clock::WallClock;
+pub use clock::{WallClock, boot_id};
 pub use handshake::{ClusterVersion, Mismatch, VERSIONS};
 pub use health::Ready;
 pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys, write_keys_after};

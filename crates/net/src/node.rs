@@ -7,7 +7,7 @@ use std::{path::PathBuf, sync::Arc};
 
 /// Drawn at each start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProcessId(u64);
+pub struct ProcessId(pub u64);
 
 #[derive(Clone)]
 pub struct Node {

@@ -33,7 +33,7 @@ pub struct Args {
     /// The first gateway's port. All ports lie in PORT..PORT+999 [default: 8545, or as last time]
     #[arg(long)]
     pub port: Option<u16>,
-    /// Confirm that this machine's clock is right, after a stop of over a day. Timestamps never go back
+    /// Confirm that this machine's clock is right, after a reboot and a stop of over an hour. Timestamps never go back
     #[arg(long)]
     pub vouch_time: bool,
     #[command(flatten)]
@@ -174,7 +174,7 @@ pub async fn start(
         }
     }
     ensure!(!cluster.gateway_urls().is_empty(), "every gateway's key is revoked");
-    tokio::spawn(super::vouch::keep_to_own_clock(dir.clone(), vouch_time || !resumes));
+    tokio::spawn(crate::own_clock::keep_to(dir.clone(), vouch_time || !resumes));
     let local = LocalCluster::start(
         dir,
         cluster.clone(),

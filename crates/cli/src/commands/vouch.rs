@@ -6,21 +6,11 @@ use crate::{
 };
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_log::{
-    LogClient, NetworkTime, Status, Unserved, date,
-    ledger::MAX_TIME_GAP,
+    LogClient, Status, Unserved, date,
     messages::{Awaited, Stake},
 };
-use flotilla_log_server::CLOCK_TOLERANCE;
-use flotilla_net::WallClock;
 use flotilla_protocol::cluster::Role;
-use nix::time::ClockId;
-use std::{collections::BTreeSet, time::Duration};
-use tokio::time::sleep;
-
-const RETRY_PAUSE: Duration = Duration::from_secs(1);
-const WATCH_INTERVAL: Duration = Duration::from_millis(250);
-/// `up` takes a stop of up to this long on the word of its clock.
-const LONGEST_STOP: Duration = Duration::from_secs(86_400);
+use std::collections::BTreeSet;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -80,7 +70,7 @@ fn advice(unserved: &Unserved, without: &BTreeSet<String>, silent: BTreeSet<Stri
     for Awaited { what, stake, .. } in &excusable {
         let loss = match stake {
             Stake::Voter => {
-                "If another voter's disk is old or damaged, receipts and even final slots may be only there"
+                "If another voter's disk is old or damaged, receipts and even final slots may be only there. It must not run meanwhile"
             }
             Stake::Witness => "It may know of receipts or final slots that the voters' disks lack",
             Stake::Seen => "Going on gives up whatever that node saw and the voters lack",
@@ -101,43 +91,4 @@ async fn vouch_for_time(log: &LogClient) -> Result<()> {
     ensure!(log.vouch_for_time(clocks).await?, unsure);
     println!("the network's time is now {}", date(clocks));
     Ok(())
-}
-
-/// Keeps a cluster that runs on this machine at this machine's time, through stops and suspensions.
-///
-/// The time since boot counts a suspension, and nobody can set it. A wall clock that has moved over an hour against it
-/// has been set, and only the operator can vouch for that. So it is with one that is that far behind the last timestamp,
-/// or over [`LONGEST_STOP`] ahead of it at the start, unless the operator `is_sure` of it.
-pub async fn keep_to_own_clock(dir: ClusterDir, mut is_sure: bool) {
-    let since_boot = || Duration::from(ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock"));
-    let wall = WallClock::default();
-    let booted = wall.now().saturating_sub(since_boot());
-    let mut watch = async || -> Result<()> {
-        let operator = Operator::open(&dir)?;
-        let (log, mut has_warned) = (operator.log(), false);
-        loop {
-            let (time, own) = (log.time().await?, wall.now());
-            let was_set = own.abs_diff(booted + since_boot()) > MAX_TIME_GAP;
-            let is_own =
-                |time: Option<Duration>| time.is_some_and(|time| time.abs_diff(own) <= CLOCK_TOLERANCE);
-            is_sure |= is_own(time.now());
-            let is_in_doubt = match time {
-                NetworkTime::Stopped { at, clocks } => clocks < at || !is_sure && clocks > at + LONGEST_STOP,
-                NetworkTime::Running { now, .. } => !is_sure && own > now + LONGEST_STOP,
-                NetworkTime::Disputed => false,
-            };
-            if let Some(trouble) = time.trouble().filter(|_| is_in_doubt && !has_warned) {
-                eprintln!("{trouble}");
-                has_warned = true;
-            }
-            if !was_set && !is_in_doubt && is_own(time.clocks()) && !is_own(time.now()) {
-                log.vouch_for_time(own).await?;
-            }
-            sleep(WATCH_INTERVAL).await;
-        }
-    };
-    // The log may be down, or the operator's key may have been reissued.
-    while watch().await.is_err() {
-        sleep(RETRY_PAUSE).await;
-    }
 }

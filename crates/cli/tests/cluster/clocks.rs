@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use std::{
     fs,
     process::{Child, Command, Stdio},
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, UNIX_EPOCH},
 };
 
 const YEAR: u64 = 365 * 86_400;
@@ -189,9 +189,9 @@ fn up_that_starts_with_its_clock_far_behind_waits_until_that_is_right() {
 }
 
 #[test]
-fn up_asks_before_a_jump_of_over_a_day() {
+fn up_asks_before_it_follows_a_clock_that_is_hours_ahead() {
     let mut cluster = stopped_cluster();
-    add_a_year(&cluster, AHEAD);
+    set_minutes(&cluster, AHEAD, 2 * 60);
     start_up(&mut cluster);
     status_once(&cluster, "the clocks are read", |status| status["time"]["clocks"].is_u64());
     std::thread::sleep(Duration::from_secs(3));
@@ -199,22 +199,10 @@ fn up_asks_before_a_jump_of_over_a_day() {
     assert!(asks_for_a_vouch(&status), "it vouched for a fast clock: {}", status["time"]);
 }
 
-/// No disk or clock tells this from a night's stop, after which `up` resumes.
 #[test]
-#[should_panic(expected = "K12:")]
-fn known_k12_time_does_not_follow_a_clock_that_is_under_a_day_ahead_when_up_starts() {
+fn up_resumes_unasked_after_any_stop_that_the_time_since_boot_confirms() {
     let mut cluster = stopped_cluster();
-    set_minutes(&cluster, AHEAD, 23 * 60);
+    add_a_year(&cluster, SUSPENDED);
     start_up(&mut cluster);
-    status_once(&cluster, "the clocks are read", |status| status["time"]["clocks"].is_u64());
-    // `up` may take a while to vouch, so a fix shows by its asking for 30 s.
-    let began = Instant::now();
-    let status = status_once(&cluster, "time runs, or waits for good", |status| {
-        status["time"]["network"].is_u64() || (asks_for_a_vouch(status) && began.elapsed().as_secs() >= 30)
-    });
-    let ahead = status["time"]["network"]
-        .as_u64()
-        .unwrap_or(0)
-        .saturating_sub(UNIX_EPOCH.elapsed().unwrap().as_secs());
-    assert!(ahead < 3_600, "K12: the network is {ahead} s ahead");
+    assert_final_time(&cluster, 1, 1);
 }

@@ -2,10 +2,11 @@
 //!
 //! A file that a backup or a snapshot could bring back would prove an old disk. So it must be on a tmpfs, and of this boot.
 
+use flotilla_net::boot_id;
 use flotilla_protocol::codec;
 use rustix::fs::{FsWord, OFlags, fstatfs};
 use std::{
-    fs::{self, File},
+    fs::File,
     io,
     os::unix::{
         ffi::OsStrExt,
@@ -15,7 +16,6 @@ use std::{
 };
 
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 /// The boot's id comes after the first two marks, and has the room of two more.
 const BOOT_OFFSET: u64 = 2 * size_of::<Mark>() as u64;
 
@@ -48,8 +48,7 @@ pub(super) struct Memory(File);
 
 impl Memory {
     pub fn open(path: &Path) -> io::Result<Self> {
-        // A sandbox may hide it.
-        Self::open_in(path, &fs::read(BOOT_ID).unwrap_or_default())
+        Self::open_in(path, boot_id().unwrap_or_default().as_bytes())
     }
 
     /// Other users can write to its directory.
@@ -92,7 +91,7 @@ mod tests {
         let open = |boot: &[u8]| Memory::open_in(&home.path().join("memory"), boot).unwrap();
         open(b"one").write(Subject::Stream, mark);
         assert_eq!([Subject::Journal, Subject::Stream].map(|it| open(b"one").read(it)), [None, Some(mark)]);
-        let boot = fs::read(BOOT_ID).unwrap_or_default();
+        let boot = boot_id().unwrap_or_default().into_bytes();
         open(&boot).write(Subject::Keepers, mark);
         assert_eq!(open(&boot).read(Subject::Keepers), Some(mark), "it is clear of the boot's id");
         open(b"one").write(Subject::Stream, mark);

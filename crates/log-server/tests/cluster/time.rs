@@ -3,7 +3,8 @@
 use crate::support::*;
 use flotilla_log::{AppendError, LogError, NetworkTime};
 use flotilla_log_server::testing::TestLog;
-use flotilla_net::WallClock;
+use flotilla_net::{Router, WallClock, testing::specs};
+use flotilla_protocol::cluster::Role;
 use std::time::Duration;
 
 const VOTERS: [&str; 3] = ["log-0", "log-1", "log-2"];
@@ -117,4 +118,25 @@ async fn clocks_that_come_back_under_an_hour_behind_are_not_believed() {
 
     let time = restart(&mut log, &VOTERS, 0).await;
     assert!(time.now().is_none_or(|now| now.as_secs() >= sealed), "timestamps stand still");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn voters_that_come_back_equally_wrong_wait_if_most_other_clocks_differ() {
+    let mut config = config(3);
+    config.nodes.retain(|node| node.role == Role::Log);
+    config.nodes.extend([specs(Role::Builder, 1), specs(Role::Verifier, 4)].concat());
+    let mut log = start(config).await;
+    let others = Vec::from_iter((0..4).map(|nth| log.nodes.node(&format!("verifier-{nth}"))));
+    for node in others.clone() {
+        tokio::spawn(async move { node.serve(Router::new()).await });
+    }
+    assert!(seals(&log, 0).await);
+    // The voters are ahead, and then the others are, as when the voters' clocks have missed a stop.
+    for (of_voters, of_others) in [(30 * MINUTE, 0), (0, 30 * MINUTE)] {
+        others.iter().for_each(|node| node.net.clock.skew(of_others as i64));
+        let time = restart(&mut log, &VOTERS, of_voters).await;
+        assert!(time.now().is_none() && time.trouble().unwrap().contains("other nodes"), "{time:?}");
+    }
+    assert_eq!(log.operator().vouch_for_time(ahead(0)).await, Ok(true));
+    assert!(log.operator().time().await.unwrap().now().is_some());
 }

@@ -3,7 +3,8 @@
 //! Each voter counts it on its monotonic clock, and [steers](steer) towards the voters' median wall clock. A voter that
 //! starts takes another's count, so neither a restart nor an election moves time. It jumps only through the log: when
 //! no voter has a count and the [allowance](Ledger::allowed_time_jump) covers the gap, or when the operator vouches.
-//! Where voters disagree, a panel of other nodes' clocks settles it. A count that has fallen behind is dropped.
+//! Where voters disagree, a panel of other nodes' clocks settles it. It is asked before a jump too, and can hold
+//! that up. A count that has fallen behind is dropped.
 
 mod panel;
 mod steer;
@@ -16,7 +17,10 @@ use flotilla_log::{
     messages::NotLeader,
     time::NetworkTime,
 };
-use flotilla_net::{Network, Peer, control::ReadWallClock};
+use flotilla_net::{
+    Network, Peer,
+    control::{NameMachine, ReadWallClock},
+};
 use flotilla_protocol::request;
 use futures::future::{join, join_all};
 use panel::PANEL;
@@ -69,13 +73,22 @@ impl Timekeeper {
         Reading { wall: self.net.clock.now(), count: self.last.lock().as_of(Instant::now()).count }
     }
 
-    fn panel(&self, other_voters: &[Peer]) -> Vec<Peer> {
+    /// The panel's wall clocks, and when each was read.
+    async fn consult(&self, other_voters: &[Peer]) -> Vec<Option<(Duration, Instant)>> {
         let is_voter =
             |name: &str| name == self.net.name() || other_voters.iter().any(|it| it.name() == name);
-        panel::choose(&self.net.roster.members(), is_voter)
-            .into_iter()
-            .map(|node| self.net.peer(node))
-            .collect()
+        let members = self.net.roster.members();
+        let voters = Vec::from_iter(members.iter().filter(|node| is_voter(&node.name)));
+        let seats = [&voters[..], &panel::choose(&members, is_voter)].concat();
+        let peers = Vec::from_iter(seats.iter().map(|node| self.net.peer(node)));
+        let name = async |peer: &Peer| peer.call(&NameMachine, READ_TIMEOUT).await.ok()?;
+        let read =
+            async |peer: &Peer| Some((peer.call(&ReadWallClock, READ_TIMEOUT).await.ok()?, Instant::now()));
+        let (names, mut clocks) =
+            join(join_all(peers.iter().map(name)), join_all(peers[voters.len()..].iter().map(read))).await;
+        let hosts = seats.iter().map(|node| node.host.as_str());
+        clocks.truncate(panel::recount(&Vec::from_iter(hosts.zip(names)), voters.len()));
+        clocks
     }
 
     pub fn running(&self) -> Option<NetworkTime> {
@@ -88,7 +101,7 @@ impl Timekeeper {
 pub(super) async fn keep(voter: &Voter) -> ! {
     let mut next_warning = Instant::now();
     loop {
-        correct(voter).await;
+        correct(voter, false).await;
         let gap = voter.time.running().and_then(|time| time.trouble()).filter(|_| *voter.leading.borrow());
         if let Some(gap) = gap.filter(|_| Instant::now() >= next_warning) {
             tracing::warn!("{gap}");
@@ -98,19 +111,14 @@ pub(super) async fn keep(voter: &Voter) -> ! {
     }
 }
 
-/// Reads the clocks, and steers by them.
-async fn correct(voter: &Voter) -> Round {
+/// Reads the clocks, and steers by them. The panel's count only in a dispute, or if it `may_jump`.
+async fn correct(voter: &Voter, may_jump: bool) -> Round {
     let began = Instant::now();
     let ask = async |peer: &Peer| Some((peer.call(&ReadClocks, READ_TIMEOUT).await.ok()?, Instant::now()));
     let (others, is_disputed) = (voter.rejoin.others(), voter.time.last.lock().is_disputed);
     let consult =
-        async |peer: &Peer| Some((peer.call(&ReadWallClock, READ_TIMEOUT).await.ok()?, Instant::now()));
-    let panel = if is_disputed { voter.time.panel(&others) } else { Vec::new() };
-    let (answers, mut clocks) =
-        join(join_all(others.iter().map(ask)), join_all(panel.iter().map(consult))).await;
-    if !is_disputed {
-        clocks.resize(PANEL, None);
-    }
+        async { if is_disputed || may_jump { voter.time.consult(&others).await } else { vec![None; PANEL] } };
+    let (answers, clocks) = join(join_all(others.iter().map(ask)), consult).await;
     let last_timestamp = Duration::from_secs(voter.feed.read(Ledger::latest_timestamp));
     let mut last = voter.time.last.lock();
     let now = Instant::now();
@@ -134,17 +142,20 @@ pub(super) async fn tell(voter: &Voter) -> Result<NetworkTime, NotLeader> {
     if let Some(time) = voter.time.running() {
         return Ok(time);
     }
-    let (median, read_at) = (correct(voter).await.settled(), Instant::now());
+    let (round, read_at) = (correct(voter, true).await, Instant::now());
     let _turn = voter.time.jumping.lock().await;
-    let (None, Some(clocks)) = (voter.time.running(), median) else {
+    let (None, Some(clocks)) = (voter.time.running(), round.settled()) else {
         return Ok(voter.time.running().unwrap_or(NetworkTime::Disputed));
     };
     let decide = |ledger: &Ledger| (ledger.allowed_time_jump(clocks.as_secs()), ledger.last_known_time());
+    let stopped =
+        |last| NetworkTime::Stopped { at: Duration::from_secs(last), clocks, others: round.dissent() };
     match voter.read_confirmed(decide).await? {
+        (_, last) if round.dissent().is_some() => return Ok(stopped(last)),
         (Some(allowed), _) => jump(voter, clocks, read_at, allowed.unconfirmed).await?,
         // Timestamps stand still. No count starts, so clocks that are then put right cause no gap.
         (None, last) if (1..=MAX_LAG.as_secs()).contains(&last.saturating_sub(clocks.as_secs())) => {}
-        (None, last) => return Ok(NetworkTime::Stopped { at: Duration::from_secs(last), clocks }),
+        (None, last) => return Ok(stopped(last)),
     }
     Ok(voter.time.running().unwrap_or(NetworkTime::Running { now: clocks, clocks: Some(clocks) }))
 }
@@ -152,7 +163,7 @@ pub(super) async fn tell(voter: &Voter) -> Result<NetworkTime, NotLeader> {
 /// For the leader. Moves time to the voters' median, and says false instead if that is not about `vouched`.
 pub(super) async fn vouch(voter: &Voter, vouched: Duration) -> Result<bool, NotLeader> {
     voter.lead(|_, _| ())?;
-    let (median, read_at) = (correct(voter).await.sure_median(), Instant::now());
+    let (median, read_at) = (correct(voter, false).await.sure_median(), Instant::now());
     let Some(clocks) = median.filter(|median| median.abs_diff(vouched) <= VOUCH_TOLERANCE) else {
         return Ok(false);
     };

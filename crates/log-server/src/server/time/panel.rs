@@ -1,7 +1,10 @@
 //! Whose clocks join the voters' in a dispute. No I/O.
 
 use flotilla_protocol::cluster::{NodeSpec, Role};
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 /// How many nodes that do not vote are asked at most. They outnumber the voters.
 pub const PANEL: usize = 7;
@@ -10,11 +13,12 @@ pub const PANEL: usize = 7;
 ///
 /// A machine's nodes share one clock. So the panel is cut until as many machines as the voters could outvote have under
 /// half of all seats. Only a cluster on one machine counts each node as a clock of its own.
-pub fn choose(members: &[NodeSpec], is_voter: impl Fn(&str) -> bool) -> Vec<&NodeSpec> {
+pub fn choose<'a>(members: &'a [NodeSpec], is_voter: impl Fn(&str) -> bool) -> Vec<&'a NodeSpec> {
     let (voters, mut others): (Vec<_>, Vec<_>) = members.iter().partition(|node| is_voter(&node.name));
     others.retain(|node| node.role != Role::Log);
     others.sort_by_key(|node| node.role == Role::Chain);
-    let (mut taken, mut turns) = (seats(&voters), Vec::new());
+    let hosts = |nodes: &[&'a NodeSpec]| Vec::from_iter(nodes.iter().map(|node| node.host.as_str()));
+    let (mut taken, mut turns) = (seats(&hosts(&voters)), Vec::new());
     for node in others {
         let taken = taken.entry(&node.host).or_default();
         *taken += 1;
@@ -22,25 +26,36 @@ pub fn choose(members: &[NodeSpec], is_voter: impl Fn(&str) -> bool) -> Vec<&Nod
     }
     turns.sort_by_key(|(turn, _)| *turn);
     let mut panel = Vec::from_iter(turns.into_iter().map(|(_, node)| node).take(PANEL));
-    let minority = voters.len().saturating_sub(1) / 2;
-    while taken.len() > 1 && !panel.is_empty() && have_half(minority, &[&voters[..], &panel].concat()) {
-        panel.pop();
+    if taken.len() > 1 {
+        panel.truncate(fair_size(&hosts(&[&voters[..], &panel].concat()), voters.len()));
     }
     panel
 }
 
-/// By machine.
-fn seats<'a>(nodes: &[&'a NodeSpec]) -> BTreeMap<&'a str, usize> {
-    let mut seats = BTreeMap::new();
-    nodes.iter().for_each(|node| *seats.entry(node.host.as_str()).or_default() += 1);
-    seats
+/// Cuts a panel again, now that its nodes have named their machines, each of which may have many hosts. `named` has the
+/// host and any such name of each of the `voters`, and then of the panel.
+pub fn recount(named: &[(&str, Option<String>)], voters: usize) -> usize {
+    let by_host =
+        BTreeMap::from_iter(named.iter().filter_map(|(host, name)| Some((*host, name.as_deref()?))));
+    let machines = Vec::from_iter(named.iter().map(|(host, _)| *by_host.get(host).unwrap_or(host)));
+    let is_one_machine = BTreeSet::from_iter(by_host.values()).len() <= 1;
+    if is_one_machine { named.len() - voters } else { fair_size(&machines, voters) }
 }
 
-/// Whether so many machines can have half of these nodes.
-fn have_half(machines: usize, nodes: &[&NodeSpec]) -> bool {
-    let mut counts = Vec::from_iter(seats(nodes).into_values());
-    counts.sort_by_key(|count| Reverse(*count));
-    2 * counts.iter().take(machines).sum::<usize>() >= nodes.len()
+/// How many may stay on a panel, given the machines of the `voters` and then of its nodes.
+fn fair_size(machines: &[&str], voters: usize) -> usize {
+    let is_fair = |size: &usize| {
+        let mut counts = Vec::from_iter(seats(&machines[..voters + size]).into_values());
+        counts.sort_by_key(|count| Reverse(*count));
+        2 * counts.iter().take(voters.saturating_sub(1) / 2).sum::<usize>() < voters + size
+    };
+    (1..=machines.len() - voters).rfind(is_fair).unwrap_or(0)
+}
+
+fn seats<'a>(machines: &[&'a str]) -> BTreeMap<&'a str, usize> {
+    let mut seats = BTreeMap::new();
+    machines.iter().for_each(|machine| *seats.entry(*machine).or_default() += 1);
+    seats
 }
 
 #[cfg(test)]
@@ -65,6 +80,17 @@ mod tests {
         assert_eq!(seats_of([(1, 4), (1, 1), (1, 1)]), [2, 1, 1]);
         assert_eq!(seats_of([(1, 9), (1, 0), (1, 0)]), [0; 3]);
         assert_eq!(seats_of([(1, 4), (1, 4), (1, 1), (1, 1), (1, 1)]), [2, 1, 1, 1, 1]);
+    }
+
+    #[test]
+    fn nor_does_a_machine_on_which_each_node_has_a_host_of_its_own() {
+        // A dot is a node that names none.
+        let size = |machines: &str| {
+            let named = machines.chars().map(|machine| (machine != '.').then(|| machine.into()));
+            recount(&Vec::from_iter("a b c d e f g h i j".split(' ').zip(named)), 3)
+        };
+        assert_eq!(["ABCAAAAAAA", "ABCBCAAAAA", "AB.BCAAAAA"].map(size), [0, 4, 4]);
+        assert_eq!(["ABCDEFDEFD", "AAAAAAAAAA", "AA.AAAA.AA", ".........."].map(size), [PANEL; 4]);
     }
 
     #[test]
