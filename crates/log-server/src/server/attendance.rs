@@ -28,6 +28,11 @@ impl Attendance {
         self.heard.insert(name.into(), (Instant::now() + ROUND + pause.min(LONGEST_PAUSE), release));
     }
 
+    /// Whether every node that runs has had time to call.
+    pub fn is_complete(&self) -> bool {
+        Instant::now() >= self.complete_at
+    }
+
     /// Those that it has heard lately.
     pub fn names(&self) -> Vec<String> {
         self.present().map(|(name, _)| name.clone()).collect()
@@ -45,7 +50,7 @@ impl Attendance {
         let unheard = || roster.iter().filter(|(name, _)| !nodes.contains_key(name));
         let absent =
             Vec::from_iter(unheard().filter(|(_, role)| JUDGES.contains(role)).map(|it| it.0.clone()));
-        let is_complete = Instant::now() >= self.complete_at;
+        let is_complete = self.is_complete();
         let silent = is_complete.then(|| unheard().map(|it| it.0.clone()).collect());
         let agreed =
             nodes.values().map(|release| release.rules).min().filter(|_| is_complete && absent.is_empty());

@@ -93,6 +93,7 @@ pub(super) async fn retire(voter: &Voter, name: String) -> Result<(), Obstacle> 
     // A new leader may have yet to apply the last retirement.
     voter.read_confirmed(|_| ()).await?;
     check_spare(voter, &name).map_err(Obstacle::Refused)?;
+    check_successor(voter, &name)?;
     record(voter, MembersCommand::Retire(name)).await.inspect(|()| voter.publish_roll())
 }
 
@@ -105,6 +106,21 @@ fn check_spare(voter: &Voter, name: &str) -> Result<(), String> {
             return Err(format!(
                 "too few nodes would be left to do the work of {name}; first start another {role}"
             ));
+        }
+    }
+    Ok(())
+}
+
+/// A node that runs must leave its work to another that does.
+fn check_successor(voter: &Voter, name: &str) -> Result<(), Obstacle> {
+    let (running, has_heard_all) =
+        voter.lead(|presence, _| (presence.attendance.names(), presence.attendance.is_complete()))?;
+    for (role, _) in FEWEST {
+        let mut able = voter.with_role(role);
+        able.retain(|node| !node.sends_only && running.contains(&node.name));
+        if matches!(&able[..], [only] if only.name == name) {
+            let why = format!("no other {role} runs to do the work of {name}");
+            return Err(if has_heard_all { Obstacle::Refused(why) } else { Obstacle::NotYet(why) });
         }
     }
     Ok(())

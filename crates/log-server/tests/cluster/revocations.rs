@@ -107,3 +107,25 @@ async fn of_two_retirements_at_once_only_the_one_that_leaves_enough_is_made() {
         assert_eq!(operator.retire(names[made]).await, Ok(()), "it may be repeated");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_that_is_down_count_as_a_successor() {
+    let mut config = config(3);
+    config.nodes.retain(|node| node.role == Role::Log);
+    config.nodes.extend(specs(Role::Builder, 3));
+    let log = start(config).await;
+    let (operator, running) = (log.operator(), ["builder-0", "builder-1"]);
+    for node in running.map(|name| log.nodes.node(name)) {
+        tokio::spawn(async move {
+            flotilla_log::attend(&node, flotilla_log::Release::this(), async |_| ()).await
+        });
+    }
+    let have_come =
+        |it: &flotilla_log::messages::Releases| running.iter().all(|name| it.nodes.contains_key(*name));
+    eventually("both builders", async || operator.releases().await.ok().filter(have_come)).await;
+    let outcomes = futures::future::join_all(running.map(|name| operator.retire(name))).await;
+    let made = outcomes.iter().position(Result::is_ok).unwrap();
+    assert!(
+        matches!(&outcomes[1 - made], Err(ChangeError::Refused(why)) if why.contains("no other builder runs"))
+    );
+}
