@@ -8,4 +8,5 @@
 - **Not chosen:** the later start wins, as for voters. A service manager restarts the loser, which would then win.
 - **Tests:** `a_process_on_the_machine_that_a_node_has_left_…` in four roles, and `a_process_that_was_only_paused_…`.
 - **Cost:** a move away from a silent machine is ready 1.5 s later. A builder that gives its epoch up takes the next after 180 ms.
-- **Left:** if the leader can call neither process, both go on. If the first is silent for 1.5 s, it is the one that stops.
+- **The rest:** if the leader could call neither process, both went on. Both keep enrolling, so one that does so after it was displaced shows that there are two, and the newcomer is dismissed at its next call. The roster names the newcomer for up to 2 s. The test is `so_is_one_when_the_leader_can_call_neither`.
+- **Limit:** if the first is silent for 1.5 s and the newcomer answers, the first stops. That is what a move from a dead machine looks like.

@@ -31,6 +31,7 @@ mod seals;
 mod sequence;
 mod store;
 mod stream;
+mod tenure;
 mod time;
 mod trimmer;
 mod trust;

@@ -2,9 +2,9 @@
 //!
 //! A new or restored log has recorded none. Until it has, the leader goes by its own copy, which every node keeps too.
 
-use super::{Voter, attendance::JUDGES, routes::propose};
+use super::{Voter, attendance::JUDGES, routes::propose, tenure::Tenure};
 use flotilla_log::{
-    ledger::{Command, MembersCommand},
+    ledger::{Command, MembersCommand, StoreAddress},
     messages::{NotLeader, Twin},
 };
 use flotilla_net::{Address, Caller, Entries, Member, ProcessId, Roll, control::Identify};
@@ -38,9 +38,11 @@ impl Voter {
     }
 
     /// Of two processes with one key, the one that answers at the roster's address stays. So a service manager that keeps
-    /// starting the other changes nothing. Voters settle that among themselves, since they must do so with no leader.
+    /// starting the other changes nothing. If neither answers, their [`Tenure`] decides.
+    ///
+    /// Voters settle that among themselves, since they must do so with no leader.
     pub async fn twin_of(&self, name: &str, word: &Member, process: ProcessId) -> Option<Twin> {
-        let (roster, last) = (self.log.roster(), self.enrolling.lock().await.get(name).copied());
+        let (roster, last) = (self.log.roster(), self.enrolling.lock().await.get(name).map(|it| it.holder));
         let entry = self.feed.read(|ledger| ledger.roster()?.get(name).cloned())?;
         let has_moved = entry.address != word.address;
         if roster.is_candidate(name) || (!has_moved && last.is_none_or(|last| last == process)) {
@@ -50,7 +52,11 @@ impl Voter {
         self.publish_roll();
         let address = entry.instead_of(Address::of(&roster.get(name)?));
         let peer = self.log.0.contacts.0.peer(&address.spec(name, entry.role));
-        (peer.call(&Identify, TWIN_TIMEOUT).await.ok()? != process).then_some(Twin(address))
+        let is_twin = match peer.call(&Identify, TWIN_TIMEOUT).await {
+            Ok(answering) => answering != process,
+            Err(_) => self.enrolling.lock().await.get(name).is_some_and(|it| it.is_ousted(process)),
+        };
+        is_twin.then_some(Twin(address))
     }
 
     /// Takes a node's word for where it is. Its key gives its name and role.
@@ -60,8 +66,15 @@ impl Voter {
         };
         let word = Member { role, revision: 0, ..word };
         let mut turn = self.enrolling.lock().await;
-        turn.insert(name.into(), process);
+        turn.entry(name.into()).or_insert(Tenure::new(process)).enrol(process);
         let recorded = self.feed.read(|ledger| ledger.roster().map(|all| all.get(name).cloned()));
+        // A log node moves by its reports, which show whether it has been replaced.
+        let has_moved = recorded.iter().flatten().any(|entry| entry.address != word.address);
+        let address = StoreAddress::from(&word.address.spec(name, role));
+        let is_elsewhere = |store: &StoreAddress| store.name == name && *store != address;
+        if has_moved && self.feed.read(|ledger| ledger.stores().iter().any(is_elsewhere)) {
+            return Err(NotLeader);
+        }
         let known = recorded.clone().flatten().or_else(|| roster.entry(name));
         let entry = known.map(|known| known.amended(&word)).unwrap_or(word);
         if recorded != Some(Some(entry.clone())) {

@@ -12,6 +12,7 @@ use super::{
     reports::Reports,
     store::Store,
     stream,
+    tenure::Tenure,
     time::{self, Timekeeper},
     trust::Trust,
 };
@@ -23,7 +24,7 @@ use flotilla_log::{
     rounds::Rounds,
 };
 use flotilla_net::{
-    Node, ProcessId,
+    Node,
     health::{Contest, RoundTrip, Stalls},
 };
 use flotilla_protocol::{Placement, cluster::Role};
@@ -76,8 +77,8 @@ pub(super) struct Voter {
     pub archived_revocations: Mutex<Option<u64>>,
     /// Sent on at each step of a change of nodes.
     pub steps: watch::Sender<()>,
-    /// The process that last enrolled under each name. Held while a node's entry in the roster is compared and written.
-    pub enrolling: tokio::sync::Mutex<BTreeMap<String, ProcessId>>,
+    /// The processes that have enrolled under each name. Held while a node's entry in the roster is compared and written.
+    pub enrolling: tokio::sync::Mutex<BTreeMap<String, Tenure>>,
     /// This node's own client.
     pub log: LogClient,
     pub reports: Reports,

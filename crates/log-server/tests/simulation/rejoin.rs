@@ -372,6 +372,65 @@ fn a_voters_old_process_stops_when_it_comes_back_though_nobody_calls_it() {
     });
 }
 
+/// A service manager starts whichever has stopped.
+#[test]
+#[should_panic(expected = "N613:")]
+fn known_n613_it_does_not_take_its_place_back_by_restarting() {
+    crate::simulate(0, async |dice| {
+        let mut world = World::new(dice, 3, 0);
+        world.wait_for("a final slot", |status| status.finalized > 0).await;
+        let old = Name::from("log-0");
+        let new = world.start_twin(&old);
+        let callers = world.names().into_iter().filter(|name| *name != old).chain([new.clone()]);
+        world.net.weather.lock().rerouted.extend(callers.map(|caller| ((caller, old.clone()), new.clone())));
+        sleep(Duration::from_secs(5)).await;
+        assert!(world.has_exited(&old));
+        world.restart_replaced(&old, &new);
+        sleep(Duration::from_secs(5)).await;
+        assert!(!world.has_exited(&new), "N613: the two take turns");
+    });
+}
+
+#[test]
+fn a_voters_old_process_cannot_take_its_address_back_before_it_stops() {
+    for_seeds(seeds(0..6), async |dice| {
+        let mut world = World::new(dice, 3, 0);
+        let leader = world.wait_for("a final slot", |status| status.finalized > 0).await.leader;
+        let old = world.disks.keys().find(|name| ***name != *leader).unwrap().clone();
+        crate::cut(&world, |name| *name == old, |name| *name != old);
+        let mut moved = (*world.cluster).clone();
+        moved.nodes.iter_mut().filter(|node| node.name == *old).for_each(|node| node.port += 1000);
+        let port = moved.node(&old).unwrap().port;
+        world.cluster = moved.into();
+        let new = world.start_twin(&old);
+        let callers = world.names().into_iter().filter(|name| *name != old).chain([new.clone()]);
+        world.net.weather.lock().rerouted.extend(callers.map(|caller| ((caller, old.clone()), new.clone())));
+        sleep(Duration::from_secs(5)).await;
+        world.net.weather.lock().muted = Some((old.clone(), "raft.standing"));
+        world.net.weather.lock().cuts.clear();
+        for _ in 0..200 {
+            let nodes = world.operator.log_nodes().await.unwrap();
+            assert!(nodes.stores.iter().any(|it| it.address.name == *old && it.address.port == port));
+            sleep(Duration::from_millis(20)).await;
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "V8:")]
+fn known_v8_emptied_voters_need_no_vouch_for_a_builder_that_has_never_heard_the_log() {
+    crate::simulate(0, async |dice| {
+        let mut world = World::new(dice, 3, 0);
+        crate::cut(&world, |name| **name == *"builder-1", |_| true);
+        world.wait_for("a sealed slot", |status| status.sealed > 0).await;
+        empty(&mut world, &["log-0", "log-1"].map(Name::from));
+        world.calm();
+        sleep(Duration::from_secs(10)).await;
+        let reason = world.ready["log-2"].reason().unwrap_or_default();
+        assert!(!reason.contains("builder-1 as it ran before"), "V8: {reason}");
+    });
+}
+
 #[test]
 fn two_voters_of_three_serve_after_one_of_them_crashes() {
     for_seeds(seeds(0..8), async |dice| {

@@ -170,6 +170,13 @@ impl World {
         twin
     }
 
+    /// Starts a process again that has stopped for its `twin`, which may then stop in turn.
+    pub fn restart_replaced(&mut self, name: &Name, twin: &Name) {
+        self.running.remove(name);
+        self.replaced.lock().insert(twin.clone());
+        self.start(name);
+    }
+
     /// As at SIGTERM.
     pub async fn stop(&mut self, name: &Name) {
         if self.running.contains_key(name) {

@@ -19,6 +19,9 @@ pub struct Report {
     pub audited: Slot,
     /// It is a voter, and has found no other history in the archive.
     pub archive_matches: bool,
+    /// Which start of a voter this is. One that has been replaced must not take its address back.
+    #[serde(default)]
+    pub start: Option<(u64, u64)>,
 }
 request!(Report, "log.report", Result<Duties, NotLeader>);
 

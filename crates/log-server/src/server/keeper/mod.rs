@@ -101,6 +101,7 @@ impl Keeper {
                 has_room: store.has_room(),
                 is_full: store.is_full(),
                 archive_matches,
+                start: self.voter.rejoin.incarnations.own(),
             };
             match self.log.0.leader.call(&report, Duration::ZERO).await {
                 Ok(duties) => {

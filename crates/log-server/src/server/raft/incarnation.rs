@@ -16,7 +16,7 @@ use tokio::sync::watch;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Incarnation {
     number: u64,
-    boot: Boot,
+    pub boot: Boot,
 }
 
 /// What one process knows.
@@ -93,6 +93,16 @@ impl Incarnations {
     /// Whether that process's word still counts.
     pub(super) fn counts(&self, name: &str, process: Option<Incarnation>) -> bool {
         self.known.borrow().counts(name, process)
+    }
+
+    /// Names this process in its reports.
+    pub fn own(&self) -> Option<(u64, Boot)> {
+        self.known.borrow().own.map(|own| (own.number, own.boot))
+    }
+
+    /// Whether a process that names itself so has been replaced.
+    pub fn is_replaced(&self, name: &str, process: Option<(u64, Boot)>) -> bool {
+        !self.counts(name, process.map(|(number, boot)| Incarnation { number, boot }))
     }
 
     pub(super) fn is_current(&self) -> bool {

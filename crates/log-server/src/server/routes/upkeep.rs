@@ -19,6 +19,9 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
 }
 
 async fn report(voter: Arc<Voter>, caller: Caller, report: Report) -> Result<Duties, NotLeader> {
+    if voter.rejoin.incarnations.is_replaced(&caller.name, report.start) {
+        return Err(NotLeader);
+    }
     voter.lead(|presence, _| presence.hear_store(caller.name.clone(), &report))?;
     let address = StoreAddress { name: caller.name.to_string(), host: report.host, port: report.port };
     if voter.feed.read(|ledger| ledger.members().zones.get(&address.name) != report.zone.as_ref()) {
