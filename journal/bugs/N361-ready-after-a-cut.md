@@ -17,3 +17,5 @@
 `known_n361_…` shows what is left.
 
 **Closed in 0.6.0.** `/ready` and `status` make the node call the leader, and wait up to 0.8 s for that and for the check of any silence. So an election delays the answer and does not turn it. Demanding every committed frame was rejected, since third copies lag with no fault. A cut of under half a second still looks like that lag. The test is `a_node_is_not_ready_while_a_short_cut_makes_it_miss_bodies`, of which 7 seeds of 12 failed without this.
+
+**The rest.** A question now makes the node list the leader's unfinal frames, and it is ready only once it has synced those. Third copies do lag with no fault, but by far less than the 0.8 s that an answer may take, and one that is still missing after 125 ms is fetched. Each question costs one listing, which the audit makes every second anyway. The test is `nor_just_after_a_cut_that_is_too_short_for_it_to_notice`.

@@ -1,6 +1,15 @@
 //! Scripted cases in which only a node's own audit can give it a copy.
 
-use crate::{cut, dice::Dice, for_seeds, members::lose_disk, network::Name, seeds, world::World};
+use crate::{
+    bodies::{SMALL, quiet},
+    cut,
+    dice::Dice,
+    for_seeds,
+    members::lose_disk,
+    network::Name,
+    seeds,
+    world::World,
+};
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
@@ -281,6 +290,21 @@ fn a_node_is_not_ready_while_a_short_cut_makes_it_miss_bodies() {
         Some(())
     });
     assert!(runs.iter().any(Option::is_some));
+}
+
+#[test]
+fn nor_just_after_a_cut_that_is_too_short_for_it_to_notice() {
+    for_seeds(seeds(0..12), async |dice| {
+        let (world, mut builder, logs) = quiet(dice.clone(), 3, 0).await;
+        let [leader, absent, _] = &logs[..] else { unreachable!() };
+        world.ready[absent].wait().await;
+        sleep(dice.millis(250)).await;
+        cut(&world, |name| name == absent, |name| name != absent);
+        builder.commit(SMALL).await;
+        world.calm();
+        let answer = world.ready[absent].ask().await;
+        assert!(answer.is_err() || world.stored_on(leader).is_subset(&world.stored_on(absent)));
+    });
 }
 
 #[test]

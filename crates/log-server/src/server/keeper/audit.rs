@@ -25,7 +25,7 @@ type Silence = watch::Sender<Option<Slot>>;
 
 impl Keeper {
     /// Those that this node has not synced. One that has left the log for good needs none.
-    fn missing<'a>(&self, frames: &'a [FrameRef]) -> Vec<&'a FrameRef> {
+    pub(super) fn missing<'a>(&self, frames: &'a [FrameRef]) -> Vec<&'a FrameRef> {
         let is_retired =
             self.duties.borrow().as_ref().is_some_and(|it| it.stores[usize::from(it.you)].is_retired);
         frames.iter().filter(|frame| !is_retired && !self.shelves.store.has_body(&frame.hash)).collect()

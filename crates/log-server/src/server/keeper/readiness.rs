@@ -7,7 +7,7 @@ use super::{Keeper, REPORT_INTERVAL};
 use crate::server::presence::STORE_TIMEOUT;
 use flotilla_log::{
     ledger::{Ledger, Status, StoreAddress},
-    messages::GetUptime,
+    messages::ListUnfinal,
 };
 use flotilla_net::health::{Condition, UNSERVED};
 use flotilla_protocol::{Slot, cluster::Role};
@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep};
 
 const LACKS_TAIL: &str =
     "it may lack receipts that only other voters have, until the leader has stored those";
+
+const UNCONFIRMED: &str = "it has not just heard from the log's leader, or lacks a frame that the leader has";
 
 /// What a node that has started, or come back, must still make sure of.
 #[derive(Clone, Copy)]
@@ -55,11 +57,11 @@ impl Keeper {
             never = self.watch_own_state(others) => never,
             never = self.log.watch_lag(&lag, |status| self.reach(status)) => never,
             never = self.watch_peers(&peers) => never,
-            never = self.node.ready.confirm_by("leader", "it has not just heard from the log's leader", || self.await_contact()) => never,
+            never = self.node.ready.confirm_by("leader", UNCONFIRMED, || self.await_contact()) => never,
         }
     }
 
-    /// Returns once the leader has answered, and no silence may have hidden a frame.
+    /// Returns once this node has the frames that the leader lists now, and no silence may have hidden an older one.
     async fn await_contact(&self) {
         let is_whole = || {
             let Contact { due, is_unchecked } = *self.contact.lock();
@@ -68,7 +70,21 @@ impl Keeper {
                 && matches!(*self.refill.borrow(), Refill::Done)
                 && !self.voter.may_lack_tail()
         };
-        while self.log.0.leader.call(&GetUptime, Duration::ZERO).await.is_err() || !is_whole() {
+        // One that is still on its way must not be fetched a second time.
+        let has_all = async |frames: Vec<_>| {
+            if !self.missing(&frames).is_empty() {
+                sleep(REPORT_INTERVAL / 2).await;
+            }
+            self.repair_all(self.missing(&frames)).await.is_ok_and(|has_all| has_all)
+        };
+        loop {
+            if is_whole()
+                && let Ok(frames) = self.log.0.leader.call(&ListUnfinal(None), Duration::ZERO).await
+                && is_whole()
+                && has_all(frames).await
+            {
+                return;
+            }
             sleep(REPORT_INTERVAL / 5).await;
         }
     }
