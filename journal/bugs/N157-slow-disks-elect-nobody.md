@@ -15,3 +15,5 @@
 **Left.** A vote's call times out after 4.8 s, so disks whose syncs always take about that long elect nobody (`known_n157_…`).
 
 **Test.** `slow_disks_still_elect_a_leader`. **Cost.** A third round begins about 0.4 s later than it did.
+
+**Limits that follow the syncs.** A first round now gets its five syncs in full if two voters' syncs were that slow, so one stalled sync still lengthens nothing. A vote's call waits for five of the candidate's own. At 2 s, 45 of 48 elections then took at most 11 s, and the slowest 26 s. At 4 s, four seeds of eight elected a leader within 30 s and kept it. Rivals still split the other rounds. `most_of_them_need_one_round` holds the gain.

@@ -15,4 +15,4 @@ At a true rate of 1%, a limit of 2 in 200 fails one time in three. It also let t
 **Fix.** The product is unchanged. The storms now judge every vouch: most voters' disks had no entry just after some loss, and each builder that is waited for had lost a process. The limit on the count is now 1 in 20, and only ensures that most runs have no operator.
 The old limit would also have noticed a log that is slow to fill an empty disk. `a_voter_that_was_away_since_genesis_has_entries_soon_after_it_returns` checks that directly.
 
-**Also seen.** With frequent snapshots, one seed of that test took 9.5 s. The leader's snapshot was lost in the cut, and it sent no other until that call ran out. That is not fixed, and the test uses the default interval.
+**Also seen.** With frequent snapshots, one seed of that test took 9.5 s. The leader's snapshot was lost in the cut, and it sent no other until that call ran out. After a failed call, the leader now sends a snapshot only once the voter has answered a small one. `so_does_one_that_needs_a_snapshot` shows it. Asking before every snapshot failed: with that round trip more, a far voter never caught up with the simulation's frequent snapshots.

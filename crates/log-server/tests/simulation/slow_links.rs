@@ -226,26 +226,35 @@ fn so_do_nearly_all_voters_whose_syncs_take_two_seconds() {
     assert!(failed <= 3, "{failed} seeds have no lasting leader");
 }
 
-/// A round with rival candidates takes three syncs or more. The first is given under 5 s, so its winner is cut off.
-#[test]
-#[should_panic(expected = "N157:")]
-fn known_n157_voters_whose_syncs_all_take_two_seconds_elect_a_leader_in_one_round() {
-    let took = for_seeds(0..48, async |dice| {
+/// Whether voters whose syncs all take two seconds need more than one round.
+fn needs_another_round(seed: &u64) -> bool {
+    crate::simulate(*seed, async |dice| {
         let (mut world, leader) = led(dice).await;
         world.disks.values().for_each(|disk| disk.lock().lag_ms = 2000);
         sleep(Duration::from_secs(3)).await;
         world.cut_power(&leader);
-        let began = Instant::now();
-        while world.operator.status().await.is_err() && began.elapsed() < Duration::from_secs(30) {}
-        began.elapsed().as_secs()
-    });
-    assert!(took.iter().all(|seconds| *seconds < 15), "N157: the elections took {took:?} s");
+        let elected = async { while world.operator.status().await.is_err() {} };
+        tokio::time::timeout(Duration::from_secs(15), elected).await.is_err()
+    })
+}
+
+#[test]
+fn most_of_them_need_one_round() {
+    let slow = (0..48).into_par_iter().filter(needs_another_round).count();
+    assert!(slow <= 12, "{slow} elections took over 15 s");
+}
+
+/// Rival candidates can still split a round.
+#[test]
+#[should_panic(expected = "N157:")]
+fn known_n157_voters_whose_syncs_all_take_two_seconds_elect_a_leader_in_one_round() {
+    assert_eq!((0..480).into_par_iter().find_any(needs_another_round), None, "N157: it took over 15 s");
 }
 
 #[test]
 #[should_panic(expected = "N157:")]
 fn known_n157_voters_whose_syncs_all_take_four_seconds_elect_a_leader_and_keep_it() {
-    assert_eq!(leaderless(4000, 8), 0, "N157: seeds with no lasting leader");
+    assert_eq!(leaderless(4000, 16), 0, "N157: seeds with no lasting leader");
 }
 
 #[test]

@@ -56,13 +56,20 @@ fn is_empty(cluster: &Cluster, files: &Files) -> bool {
     simulate(0, read)
 }
 
-/// The judge accepts any disk that was empty, so this bounds how long the log may leave one so. The leader still has
-/// every entry, since a snapshot that is lost in a cut is sent again only after its time limit.
+/// The judge accepts any disk that was empty, so this bounds how long the log may leave one so.
 #[test]
 fn a_voter_that_was_away_since_genesis_has_entries_soon_after_it_returns() {
+    returns_soon(Tuning::default().snapshot_entries);
+}
+
+#[test]
+fn so_does_one_that_needs_a_snapshot() {
+    returns_soon(8);
+}
+
+fn returns_soon(snapshot_entries: u64) {
     for_seeds(seeds(0..24), async |dice| {
-        let mut world =
-            World::with_snapshots(dice.clone(), dice.pick(&[3, 5]), 0, &[Tuning::default().snapshot_entries]);
+        let mut world = World::with_snapshots(dice.clone(), dice.pick(&[3, 5]), 0, &[snapshot_entries]);
         let away = dice.pick(&Vec::from_iter(world.disks.keys().cloned()));
         sleep(Duration::from_millis(700)).await;
         match dice.below(3) {

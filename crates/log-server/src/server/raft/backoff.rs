@@ -9,7 +9,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(25);
@@ -71,28 +71,38 @@ pub(in crate::server) async fn allow_elections(
 ) {
     let term = || wal.standing().0.leader_id.term;
     let (mut newest, mut began, mut rounds) = (term(), Instant::now(), 0u32);
-    let (mut lags, mut slowest) = (FuturesUnordered::new(), Duration::ZERO);
+    let (mut asking, mut own_lag, mut lags) = (FuturesUnordered::new(), Duration::ZERO, Vec::new());
     loop {
         if term() != newest {
-            (newest, began, rounds, slowest) = (term(), Instant::now(), rounds + 1, wal.lag());
-            let ask = |voter: Peer| async move { voter.call(&GetLag, SECOND_ROUND).await };
-            lags = rejoin.others().into_iter().map(ask).collect();
+            (newest, began, rounds) = (term(), Instant::now(), rounds + 1);
+            (own_lag, lags) = (wal.lag(), Vec::new());
+            let ask = |voter: Peer| async move {
+                let start = rejoin.incarnations.newest(voter.name());
+                (voter.call(&GetLag, SECOND_ROUND).await.unwrap_or_default(), voter, start)
+            };
+            asking = rejoin.others().into_iter().map(ask).collect();
         }
         let applied = raft.metrics().borrow_watched().last_applied.map(|entry| entry.leader_id.term);
         if applied == Some(newest) {
-            (rounds, slowest) = (0, Duration::ZERO);
+            (rounds, own_lag, lags) = (0, Duration::ZERO, Vec::new());
         }
+        // A process that has been succeeded has no part in this round.
+        lags.retain(|(_, voter, start): &(_, Peer, _)| rejoin.incarnations.newest(voter.name()) == *start);
+        let mut all = Vec::from_iter(lags.iter().map(|(lag, ..)| *lag).chain([own_lag]));
+        all.sort_by_key(|lag| Reverse(*lag));
+        let [slowest, second] =
+            [0, 1].map(|nth| all.get(nth).map_or(Duration::ZERO, |lag| lag.saturating_mul(SYNCS_IN_ROUND)));
         let doubled = |doublings: u32| SECOND_ROUND * (1 << doublings.min(MAX_DOUBLINGS));
         let backoff = rounds.checked_sub(2).map_or(Duration::ZERO, doubled);
-        // One slow sync says little, so it counts in full only as rounds go on failing.
+        // One slow sync says little, so it counts in full only as rounds go on failing, or if another voter's was as slow.
         let longest = LONGEST_ROUND * rounds.clamp(1, SYNCS_IN_ROUND);
-        let time = slowest.saturating_mul(SYNCS_IN_ROUND).clamp(backoff, longest);
+        let time = slowest.clamp(backoff, longest).max(second.min(LONGEST_ROUND * SYNCS_IN_ROUND));
         // Voters differ, so that they do not all stand at once.
         let is_due = began.elapsed() >= time.mul_f64(1.0 + turn_of(id) as f64 / 8.0);
         raft.runtime_config().elect(is_due && !succession.is_open(applied));
         tokio::select! {
             biased;
-            Some(lag) = lags.next() => slowest = slowest.max(lag.unwrap_or_default()),
+            Some(lag) = asking.next() => lags.push(lag),
             () = sleep(CHECK_INTERVAL) => {}
         }
     }

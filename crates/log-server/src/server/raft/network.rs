@@ -4,7 +4,7 @@ use super::{
     Raft, Snapshot, SnapshotMeta, Types, Vote, Wal,
     addresses::Address,
     appends,
-    backoff::GetLag,
+    backoff::{GetLag, LONGEST_ROUND, SYNCS_IN_ROUND},
     ballot::Ballots,
     bodies::Supply,
     farewell::Leave,
@@ -37,8 +37,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 pub(super) const TIMEOUT: Duration = Duration::from_secs(1);
-/// A vote's sync may wait behind others.
-const VOTE_TIMEOUT: Duration = super::backoff::LONGEST_ROUND;
 
 // An answer of `None` means that the voter is not taking part yet, is in doubt, or has barred the sender.
 
@@ -235,7 +233,9 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let vote = request.vote;
-        let (response, boot) = self.call(&Canvass { request, binding: true }, VOTE_TIMEOUT).await?;
+        // A vote's sync may wait behind others.
+        let patience = LONGEST_ROUND.max(self.wal().lag().saturating_mul(SYNCS_IN_ROUND));
+        let (response, boot) = self.call(&Canvass { request, binding: true }, patience).await?;
         if response.vote_granted {
             let members = self.voters.wal.configuration();
             let needed = members.quorum() - usize::from(members.voters.contains(&vote.leader_id.node_id));
@@ -270,10 +270,17 @@ impl RaftNetworkV2<Types> for Link {
         option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         let install = Install(vote, snapshot.meta, snapshot.snapshot);
+        let send = async {
+            // One that is lost on its way to a silent voter would hold up the next for its whole time limit.
+            if self.target.is_silent() {
+                self.target.call(&GetLag, TIMEOUT).await.map_err(|error| Unreachable::new(&error))?;
+            }
+            self.call(&install, option.hard_ttl()).await
+        };
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            answer = self.call(&install, option.hard_ttl()) => Ok(answer?),
+            answer = send => Ok(answer?),
         }
     }
 }
