@@ -20,6 +20,27 @@
 
 **Cost.** A voter of a healthy cluster that reboots while the others lose their majority always waits now. With three voters it did so half of the time (N577). A voter that stopped as one of a bare majority waits if all the rest of that majority are gone, even if others have come back. A stop waits up to 0.5 s for a silent peer that would have been the spare one.
 
-**What is left,** by a model reviewer's reading. 0.6.0 notes no keepers, so a voter's first start after it can still pass them by, and so can a start that is vouched for. Only the first fix covers those, and it no longer has a test of its own.
-
 **Tests.** `a_farewell_never_speaks_for_a_voter_that_has_run_since_whatever_its_keeper_has_missed`, and `a_voter_whose_keeper_has_died_names_it_and_goes_on_at_a_vouch`.
+
+## The first start after 0.6.0
+
+**Found by** a model reviewer. 0.6.0 leaves a farewell at every SIGTERM and notes no keepers, and an empty note meant that there were none.
+
+**Fix.** The note names the start that it is about, so one from before a rollback does not count either. With no valid note, any peers may be keepers. The start then counts as proven only once a peer shows that farewell, or so many answer that one must be a keeper.
+
+**Cost.** If 0.6.0 crashed, or its keepers have restarted too, that one start needs a majority of the other voters, or a vouch.
+
+**Tests.** `nor_does_one_that_an_earlier_release_left`, and `an_upgrade_needs_only_the_voters_that_the_log_has_been_using` for the other side.
+
+## A vouch for a keeper that still runs
+
+No rule closes this. The keeper is cut off from the voter, the third voter and the operator, so it has seen just what it would if the voter had stayed stopped. So has a snapshot of that time, or an empty disk. They are all that take part in the loss. So one of these must go:
+
+| Give up | Price |
+|---|---|
+| Farewells | Each orderly reboot beside a dead voter needs a vouch (N1404), which teaches operators to vouch. |
+| Vouches for a possible keeper | After a power cut any silent voter may be one, so a dead voter would stop the log for good. |
+| Farewells that last | They must outlast a reboot, so every vouch would wait out some minutes, on the word of two machines' clocks. |
+| Vouches for a voter that runs | **Chosen.** The command already refuses one that answers it. It and the manual now say that the voter must not run. |
+
+The risk ends when the two meet, by the first fix. Its test is `nor_one_whose_keeper_was_vouched_for_and_has_since_met_the_voter`.

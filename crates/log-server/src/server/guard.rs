@@ -236,10 +236,14 @@ impl<'a> Guard<'a> {
         };
         let (mut asking, mut logs) =
             (FuturesUnordered::from_iter(peers.into_iter().map(ask)), BTreeMap::<_, (Held, _)>::new());
-        // Proven voters have every commit, and a dead one would cost each comparison the whole timeout.
+        // Proven voters have every commit, and a dead one would cost each comparison the whole timeout. The newest log
+        // becomes a floor, which a voter that cannot write would let nobody reach.
+        let unheard = self.voter.rejoin.unheard();
+        let was_heard = |name: &str| !unheard.iter().any(|it| it == name);
         while let Some(answer) = asking.next().await {
             logs.extend(answer);
-            if members.inquiry(|name| logs.get(name)?.0.evidence()).is_proven() {
+            if members.inquiry(|name| logs.get(name).filter(|_| was_heard(name))?.0.evidence()).is_proven() {
+                logs.retain(|name, _| was_heard(name));
                 break;
             }
         }

@@ -10,6 +10,7 @@ use crate::{
     seeds,
     world::World,
 };
+use flotilla_log_server::disk::Subject;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -81,13 +82,27 @@ fn a_silent_voter_does_not_keep_one_that_leaves_in_the_stream() {
     });
 }
 
+/// How a voter comes to start without the keeper of its farewell.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Start {
+    Plain,
+    /// Its last process noted no keepers.
+    AfterUpgrade,
+    /// The note is from before that process.
+    AfterRollback,
+    Vouched,
+}
+
 /// A voter stops, and starts again with no reboot while its keeper is cut off. If it can, it commits a frame that the
 /// keeper lacks. Then the third voter and it lose power, and one of them comes back with an old disk: the voter with a
 /// snapshot of the time between, or else the other with an empty one. Says whether the log serves without that frame.
-async fn loses_a_frame(dice: Dice, do_they_meet: bool, is_snapshot: bool) -> bool {
+async fn loses_a_frame(dice: Dice, start: Start, do_they_meet: bool, is_snapshot: bool) -> bool {
     let (mut world, mut builder, logs) = quiet(dice, 3, 0).await;
     let [leader, voter, keeper] = &logs[..] else { unreachable!() };
-    let snapshot = restart_without_keeper(&mut world, [leader, voter, keeper]).await;
+    let snapshot = restart_without_keeper(&mut world, start, [leader, voter, keeper]).await;
+    if start == Start::Vouched {
+        world.vouch_at(&logs[..2], &[keeper]).await.unwrap();
+    }
     let mut commit = async || timeout(Duration::from_secs(10), builder.commit(SMALL)).await.is_ok();
     if do_they_meet {
         world.calm();
@@ -110,24 +125,102 @@ async fn loses_a_frame(dice: Dice, do_they_meet: bool, is_snapshot: bool) -> boo
 }
 
 /// Gives its disk as it was between.
-async fn restart_without_keeper(world: &mut World, [leader, voter, keeper]: [&Name; 3]) -> Files {
+async fn restart_without_keeper(
+    world: &mut World,
+    start: Start,
+    [leader, voter, keeper]: [&Name; 3],
+) -> Files {
+    let note = world.disks[voter].lock().memory[&Subject::Keepers];
+    if start == Start::AfterRollback {
+        world.kill(voter);
+        world.start(voter);
+        world.ready[voter].wait().await;
+    }
     connect_only(world, &[(voter, keeper), (leader, keeper)]);
     world.ready[voter].stop().await;
     world.kill(voter);
+    match start {
+        Start::AfterUpgrade => drop(world.disks[voter].lock().memory.remove(&Subject::Keepers)),
+        Start::AfterRollback => drop(world.disks[voter].lock().memory.insert(Subject::Keepers, note)),
+        Start::Plain | Start::Vouched => {}
+    }
     let snapshot = world.disks[voter].lock().files.clone();
     connect_only(world, &[(leader, voter)]);
     world.start(voter);
     snapshot
 }
 
+fn assert_loses_nothing(start: Start, do_they_meet: bool) {
+    for is_snapshot in [true, false] {
+        let run = async move |dice| loses_a_frame(dice, start, do_they_meet, is_snapshot).await;
+        assert!(!for_seeds(seeds(0..6), run).contains(&true), "{start:?}, {do_they_meet}, {is_snapshot}");
+    }
+}
+
 #[test]
 fn a_farewell_never_speaks_for_a_voter_that_has_run_since_whatever_its_keeper_has_missed() {
-    let cases = [(true, true), (true, false), (false, true), (false, false)];
-    let losses = cases.map(|(do_they_meet, is_snapshot)| {
-        for_seeds(seeds(0..6), async move |dice| loses_a_frame(dice, do_they_meet, is_snapshot).await)
-            .contains(&true)
+    [true, false].into_iter().for_each(|do_they_meet| assert_loses_nothing(Start::Plain, do_they_meet));
+}
+
+#[test]
+fn nor_does_one_that_an_earlier_release_left() {
+    [Start::AfterUpgrade, Start::AfterRollback]
+        .into_iter()
+        .for_each(|start| assert_loses_nothing(start, false));
+}
+
+#[test]
+fn nor_one_whose_keeper_was_vouched_for_and_has_since_met_the_voter() {
+    assert_loses_nothing(Start::Vouched, true);
+}
+
+#[test]
+fn an_upgrade_needs_only_the_voters_that_the_log_has_been_using() {
+    for_seeds(seeds(0..6), async |dice| {
+        let (mut world, mut builder, logs) = quiet(dice.clone(), dice.pick(&[3, 5]), 0).await;
+        let (running, dead) = logs.split_at(logs.len() / 2 + 1);
+        dead.iter().for_each(|name| world.cut_power(name));
+        for name in running {
+            world.ready[name].stop().await;
+            world.kill(name);
+            world.disks[name].lock().memory.remove(&Subject::Keepers);
+            world.start(name);
+            timeout(Duration::from_secs(10), builder.commit(SMALL)).await.expect("a commit");
+        }
     });
-    assert_eq!(losses, [false; 4]);
+}
+
+#[test]
+fn a_proven_majority_restarts_beside_a_hung_voter_that_has_the_longest_log() {
+    for_seeds(seeds(0..12), async |dice| {
+        let (mut world, mut builder, logs) = quiet(dice, 3, 0).await;
+        let [hung, one, other] = &logs[..] else { unreachable!() };
+        [one, other].into_iter().for_each(|name| world.kill(name));
+        let (log, epoch) = (builder.log.clone(), builder.epoch);
+        _ = timeout(Duration::from_millis(100), log.take_epoch(epoch)).await;
+        world.disks[hung].lock().lag_ms = 3_600_000;
+        let links = [(one.clone(), other.clone()), (other.clone(), one.clone())];
+        world.net.weather.lock().slow.extend(links.map(|link| (link, Duration::from_millis(10))));
+        [one, other].into_iter().for_each(|name| world.start(name));
+        timeout(Duration::from_secs(8), world.wait_for("a leader", |_| true)).await.expect("a leader");
+        assert_serves(&mut builder).await;
+    });
+}
+
+#[test]
+fn an_election_does_not_wait_for_the_slow_disk_of_a_process_that_has_gone() {
+    for_seeds(seeds(0..12), async |dice| {
+        let (mut world, mut builder, logs) = quiet(dice.clone(), 3, 0).await;
+        let [leader, slow, _] = &logs[..] else { unreachable!() };
+        world.disks[slow].lock().lag_ms = 1500;
+        under_load(&mut builder, sleep(Duration::from_secs(4) + dice.millis(1500))).await;
+        world.cut_power(leader);
+        sleep(Duration::from_millis(700)).await;
+        world.kill(slow);
+        world.disks[slow].lock().lag_ms = 0;
+        world.start(slow);
+        timeout(Duration::from_secs(3), world.wait_for("a leader", |_| true)).await.expect("a leader");
+    });
 }
 
 #[test]
@@ -135,7 +228,7 @@ fn a_voter_whose_keeper_has_died_names_it_and_goes_on_at_a_vouch() {
     for_seeds(seeds(0..6), async |dice| {
         let (mut world, _builder, logs) = quiet(dice, 3, 0).await;
         let [leader, voter, keeper] = &logs[..] else { unreachable!() };
-        restart_without_keeper(&mut world, [leader, voter, keeper]).await;
+        restart_without_keeper(&mut world, Start::Plain, [leader, voter, keeper]).await;
         world.cut_power(keeper);
         world.calm();
         assert_waits(&world, voter, &format!("waits for {keeper}")).await;

@@ -7,7 +7,7 @@
 //! Bodies are in other files. So the memory also has the last item of a stream that was synced with its body, which tells a
 //! write that a crash cut short from one that was damaged later.
 
-use super::{Evidence, Wal};
+use super::{Evidence, Wal, farewell::Keepers, standing::Boot};
 use crate::disk::{Disk, Mark, Subject, journal::Place};
 use alloy_primitives::B256;
 use flotilla_commit::Digest;
@@ -107,22 +107,29 @@ impl Custody {
 
     /// Call it before any of these voters hears a [farewell](super::farewell), and with none once that is void. Only a
     /// proven start needs them, so they need not outlast a reboot. It needs only one, so those that do not fit are left out.
-    pub(super) fn note_keepers(&self, ids: impl IntoIterator<Item = u64>) {
-        let mut mark = Mark::default();
-        for (place, id) in mark.as_flattened_mut().as_chunks_mut().0.iter_mut().zip(ids) {
-            *place = (id + 1).to_le_bytes();
+    ///
+    /// The note holds while the disk's last start is one of `starts`, so not once release 0.6.0 has run.
+    pub(super) fn note_keepers(&self, starts: [Boot; 2], ids: impl IntoIterator<Item = u64>) {
+        let (mut mark, words) = (Mark::default(), starts.into_iter().chain(ids.into_iter().map(|id| id + 1)));
+        for (place, word) in mark.as_flattened_mut().as_chunks_mut().0.iter_mut().zip(words) {
+            *place = word.to_le_bytes();
         }
         self.disk.remember(Subject::Keepers, mark);
     }
 
-    pub(super) fn keepers(&self) -> Vec<u64> {
+    /// Reads that note, and makes it hold for this start too.
+    pub(super) fn inherit_keepers(&self, boot: Boot) -> Keepers {
+        let Some(last) = self.wal.notes().own.map(|start| start.boot) else { return Keepers::Noted(vec![]) };
         let mark = self.disk.recall(Subject::Keepers).unwrap_or_default();
-        mark.as_flattened()
-            .as_chunks()
-            .0
-            .iter()
-            .filter_map(|id| u64::from_le_bytes(*id).checked_sub(1))
-            .collect()
+        let words =
+            Vec::from_iter(mark.as_flattened().as_chunks().0.iter().map(|it| u64::from_le_bytes(*it)));
+        let (starts, ids) = words.split_at(2);
+        if !starts.contains(&last) {
+            return Keepers::Unnoted(last);
+        }
+        let ids = Vec::from_iter(ids.iter().filter_map(|id| id.checked_sub(1)));
+        self.note_keepers([last, boot], ids.clone());
+        Keepers::Noted(ids)
     }
 
     fn mark_with(&self, token: [u8; 16]) {

@@ -4,6 +4,7 @@
 //! it comes back with those, and every one of the peers still has them, it counts as sure itself. It cannot have run in
 //! between: any other start [warns](super::standing::Warn) one of these peers, which then forgets. A majority that leaves
 //! the voter out has one. A start whose disk is proven needs fewer peers, so it counts that proof only if one is among them.
+//! Only a vouch passes them all by, and that is the operator's word that they do not run.
 //!
 //! Until it comes back, its farewell also answers for it when another voter starts. That one's own farewell may have
 //! been kept by the voter that has stopped, or be from before a change of voters.
@@ -36,6 +37,28 @@ pub(super) struct Farewell {
     pub members: Option<LogId>,
     pub cleared: Clearings,
     pub keepers: Vec<String>,
+}
+
+/// Who may still keep a starting voter's last farewell.
+pub(super) enum Keepers {
+    /// By id.
+    Noted(Vec<u64>),
+    /// Any peers may, if this start left one. Release 0.6.0 noted none.
+    Unnoted(Boot),
+}
+
+impl Keepers {
+    /// Whether one of them is among the `peers` that have answered, by id, with what each keeps for this voter. `spare` of
+    /// the voters are not needed for a quorum.
+    pub fn are_met(&self, peers: &[(u64, &Kept)], spare: usize) -> bool {
+        match self {
+            Self::Noted(ids) => ids.is_empty() || peers.iter().any(|(id, _)| ids.contains(id)),
+            Self::Unnoted(last) => {
+                let mut farewells = peers.iter().filter_map(|(_, kept)| kept.farewell.as_ref());
+                peers.len() > spare || farewells.any(|farewell| farewell.boot == *last)
+            }
+        }
+    }
 }
 
 /// The answer is false unless the peer now keeps it.

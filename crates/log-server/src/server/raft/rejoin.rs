@@ -20,7 +20,7 @@
 
 use super::{
     Configuration, Custody, Evidence, LEAD_EXPIRY, LogId, MAX_ENTRIES_SENT, Raft, Vote, Wal,
-    farewell::{Farewell, Farewells, Leave, Warnings, choose_keepers},
+    farewell::{Farewell, Farewells, Keepers, Leave, Warnings, choose_keepers},
     incarnation::{Incarnations, Known},
     standing::{Boot, GetEntries, GetStanding, LeaderId, Standing, Warn},
     survey::{Answers, Survey},
@@ -81,6 +81,10 @@ pub(in crate::server) struct Rejoin {
     takes_part: AtomicBool,
     called: Notify,
     pub(super) farewells: Farewells,
+    /// Those of its own last farewell.
+    keepers: Mutex<Keepers>,
+    /// The voters that did not answer the last survey.
+    unheard: Mutex<Vec<String>>,
     pub incarnations: Arc<Incarnations>,
     /// It has passed on its warnings, so it could not pass on a later one.
     has_left: AtomicBool,
@@ -103,10 +107,13 @@ impl Rejoin {
         trust: Arc<Trust>,
         incarnations: Arc<Incarnations>,
     ) -> Self {
+        let boot = rand::random();
         Self {
             takes_part: wal.configuration().member(&name).is_some().into(),
             name,
-            boot: rand::random(),
+            boot,
+            keepers: custody.inherit_keepers(boot).into(),
+            unheard: Mutex::default(),
             contacts,
             heard: Mutex::default(),
             called: Notify::new(),
@@ -147,6 +154,11 @@ impl Rejoin {
     /// A voter whose log is behind must still answer one that was added meanwhile.
     pub fn may_be_member(&self, name: &str) -> bool {
         self.contacts.is_candidate(name) || self.configuration().member(name).is_some()
+    }
+
+    /// Those that its last survey left out. One whose disk hangs still answers what needs no write.
+    pub fn unheard(&self) -> Vec<String> {
+        self.unheard.lock().clone()
     }
 
     pub fn takes_part(&self) -> bool {
@@ -306,7 +318,8 @@ impl Rejoin {
     /// Gives this node's id, once it is a member and Raft may start, and what its disk shows for its tail in a stream.
     pub async fn prepare(&self) -> Result<(u64, Evidence), Error> {
         let (id, survey) = self.survey(true).await?;
-        self.custody.note_keepers([]);
+        *self.keepers.lock() = Keepers::Noted(Vec::new());
+        self.custody.note_keepers([self.boot; 2], []);
         let evidence = match &survey.farewell {
             Some(farewell) if farewell.tail <= self.wal.tail().store.reach() => Evidence::Proven,
             Some(_) => Evidence::Suspect,
@@ -363,7 +376,7 @@ impl Rejoin {
         if !belief.is_sure() || !members.votes(&self.name) || peers.len() + 1 < members.quorum() {
             return None;
         }
-        self.custody.note_keepers(peers.iter().map(|(id, ..)| *id));
+        self.custody.note_keepers([self.boot; 2], peers.iter().map(|(id, ..)| *id));
         let keepers = peers.iter().map(|(_, peer, _)| peer.name().into()).collect();
         let farewell = &Farewell {
             boot: self.boot,
@@ -494,6 +507,9 @@ impl Rejoin {
                 // Its own disk may have forgotten them.
                 self.keep_warnings(survey.answers.values().map(|peer| peer.barred).max().flatten()).await?;
                 self.heard.lock().clone_from(&survey.configuration);
+                let names = survey.configuration.addresses().map(|(_, voter)| voter.name.clone());
+                *self.unheard.lock() =
+                    names.filter(|name| *name != self.name && !survey.answers.contains_key(name)).collect();
                 return Ok((id, survey));
             }
             sleep(RETRY_PAUSE).await;
@@ -555,7 +571,7 @@ impl Rejoin {
         }
         let (known, last) = (self.incarnations.known(), self.wal.standing().1);
         self.custody.limit(discount(&self.name, &known, self.custody.evidence(), last));
-        let (evidence, keepers) = (self.custody.evidence(), self.custody.keepers());
+        let (evidence, keepers) = (self.custody.evidence(), self.keepers.lock());
         Survey::new(&self.name, self.wal.standing(), evidence, &keepers, configuration, answers)
     }
 

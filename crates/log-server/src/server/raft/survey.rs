@@ -6,7 +6,7 @@
 
 use super::{
     Configuration, Evidence, LogId, Vote,
-    farewell::Farewell,
+    farewell::{Farewell, Keepers},
     standing::{LeaderId, Standing},
 };
 use flotilla_commit::{Inquiry, Verdict};
@@ -30,22 +30,21 @@ pub(super) struct Survey {
 }
 
 impl Survey {
-    /// The member's disk has this `standing` and `evidence`. The `keepers`, by id, may still have its last farewell.
+    /// The member's disk has this `standing` and `evidence`.
     pub fn new(
         name: &str,
         standing: (Vote, Option<LogId>),
         evidence: Evidence,
-        keepers: &[u64],
+        keepers: &Keepers,
         mut configuration: Configuration,
         mut answers: Answers,
     ) -> Self {
         answers.values().for_each(|peer| configuration.update(&peer.configuration));
         answers.retain(|peer, _| configuration.votes(peer));
         // A start that no keeper hears of would leave the farewell to speak for a voter that has moved on.
-        let voids_farewell = keepers.is_empty()
-            || configuration
-                .addresses()
-                .any(|(id, it)| keepers.contains(&id) && answers.contains_key(&it.name));
+        let heard = configuration.addresses().filter_map(|(id, it)| Some((id, &answers.get(&it.name)?.kept)));
+        let spare = configuration.voters.len().saturating_sub(configuration.quorum());
+        let voids_farewell = keepers.are_met(&Vec::from_iter(heard), spare);
         let evidence = if voids_farewell { evidence } else { evidence.min(Evidence::Original) };
         let kept_by = |peer: &String| answers.get(peer).filter(|it| it.is_sure)?.kept.farewell.as_ref();
         let holds = |farewell: &&Farewell| {
