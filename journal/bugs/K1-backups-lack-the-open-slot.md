@@ -14,3 +14,16 @@ Since 0.6.0 builders, verifiers and gateways [keep bookmarks too](../witnesses.m
 ## The rest: the last half second
 
 Receipts that came after every bookmark still went with no reorg, though the voters knew that their disks were copies. Now [most disks being suspect](../one-rule-for-recovery.md) always begins a new branch. A harmless move of all the voters by copy therefore costs one reorg of the open slot. `copies_that_lack_a_receipt_which_nobody_remembers_…` shows it.
+
+## What is left is a limit
+
+Take a run in which every node that saw receipt R, or anything later, is either down or back on a snapshot from before R, and most voters are among the second kind. Take another in which the power failed at the moment of the snapshots, and the same nodes stayed down. Each running node has the same disk, the same empty memory and the same messages in both, so any rule does the same in both. A damaged last write is that write never having been made, so it is the same case.
+
+| What the rule could do in both | Why not |
+|---|---|
+| Wait for every node that has ever run | It helps only if a node that saw R still has its disk. Gateways sync no receipt, so not in the last half second, and any dead gateway would need a vouch. |
+| Begin a new branch at every power cut | R is lost all the same. A reorg of the open slot would not name it, since R may be in a later slot. |
+| Keep a counter outside the machines, as in the archive | It covers only what was written there before the receipt was given, so each receipt would wait for the archive. |
+| Serve | **Chosen.** |
+
+So this is [a limit of recovery](../../docs/operate/recover.md#what-nothing-can-save), and no longer a known issue. The two tests that are expected to fail stay, to show it.

@@ -136,6 +136,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "N1240:")]
+    fn known_n1240_it_also_gives_way_if_only_the_core_of_its_busiest_thread_is_shared() {
+        let (builder, standby) = (usage(2.4, 0.6, 0.6, 0.0), usage(0.2, 0.0, 0.0, 0.0));
+        assert!(
+            after([builder; WINDOWS]).is_beaten_by(&after([standby; WINDOWS])),
+            "N1240: it has cores to spare"
+        );
+    }
+
+    #[test]
     fn a_standby_that_is_allowed_far_more_gets_one_try_though_its_cores_are_busy() {
         let (builder, standing_by) = (after([confined(); WINDOWS]), [usage(0.2, 0.1, 7.8, 0.0); WINDOWS]);
         let once = |at_work| after([[at_work; WINDOWS], standing_by].concat());

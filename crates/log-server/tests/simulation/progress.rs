@@ -27,6 +27,18 @@ fn handovers(world: &World, logs: &[Name]) -> u64 {
 }
 
 #[test]
+#[should_panic(expected = "N708:")]
+fn known_n708_a_builder_whose_large_packets_reach_no_voter_gives_up_in_two_seconds() {
+    crate::simulate(0, async |dice| {
+        let (world, mut builder, logs) = quiet(dice, 3, 0).await;
+        narrow(&world, &["builder-0".into()], &logs);
+        builder.append(LARGE).await;
+        let ended = timeout(Duration::from_secs(2), builder.appender.failed()).await;
+        assert!(ended.is_ok(), "N708: it keeps its epoch");
+    });
+}
+
+#[test]
 fn a_leader_that_cannot_get_a_body_hands_over_once_to_a_voter_that_has_it() {
     for_seeds(seeds(0..12), async |dice| {
         let (world, mut builder, logs) = quiet(dice.clone(), dice.pick(&[3, 5]), 0).await;
@@ -76,6 +88,20 @@ fn a_full_leader_hands_over_to_a_voter_that_is_only_nearly_full() {
             .for_each(|(name, mib)| world.disks[name].lock().free_mib = Some(mib));
         sleep(HANDOVER).await;
         assert_eq!(*world.wait_for("the leader", |_| true).await.leader, *logs[2]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "N1172:")]
+fn known_n1172_the_log_commits_though_most_disks_fill_completely_under_a_frame() {
+    crate::simulate(0, async |dice| {
+        let (world, mut builder, logs) = quiet(dice, 3, 0).await;
+        logs[1..].iter().for_each(|name| world.disks[name].lock().free_mib = Some(8));
+        sleep(Duration::from_millis(150)).await;
+        builder.append(LARGE).await;
+        sleep(Duration::from_secs(5)).await;
+        let taking = timeout(Duration::from_secs(10), builder.log.take_epoch(builder.epoch));
+        assert!(matches!(taking.await, Ok(Ok(_))), "N1172: no entry passes that frame");
     });
 }
 

@@ -412,14 +412,24 @@ mod tests {
         assert_eq!(choice.order(&frame(vec![2, 0, 4]), 0), [4, 0, 1, 3, 2]);
     }
 
-    /// As a gateway that is behind reads extracts. Each voter cuts a few at a time, and a call to a lost one takes seconds to fail.
     #[tokio::test(start_paused = true)]
     async fn a_reader_with_a_backlog_does_not_wait_for_a_voter_that_is_down() {
+        assert!(reads_a_backlog_in_time(true).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "N1100:")]
+    async fn known_n1100_nor_for_one_that_only_it_cannot_reach() {
+        assert!(reads_a_backlog_in_time(false).await, "N1100: reads wait for that voter");
+    }
+
+    /// As a gateway that is behind reads extracts. Each voter cuts a few at a time, and a call to a lost one takes seconds to fail.
+    async fn reads_a_backlog_in_time(is_loss_reported: bool) -> bool {
         const FRAMES: u32 = 400;
         const CUT: Duration = Duration::from_millis(8);
         let test = TestCluster::new(Default::default(), specs(Role::Log, 5));
         let mut nodes = LogNodes::of(test.cluster.founders());
-        nodes.stores[3].alive = false;
+        nodes.stores[3].alive = !is_loss_reported;
         let stores = &Stores::new(test.operator(), &nodes);
         let cutters =
             &BTreeMap::from_iter(stores.all().iter().map(|it| (it.address.name.clone(), Semaphore::new(1))));
@@ -440,6 +450,6 @@ mod tests {
         };
         let started = Instant::now();
         assert!(futures::stream::iter(0..FRAMES).map(read).buffered(64).all(std::future::ready).await);
-        assert!(started.elapsed() < CUT * FRAMES / 2, "{:?}", started.elapsed());
+        started.elapsed() < CUT * FRAMES / 2
     }
 }
