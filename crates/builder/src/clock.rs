@@ -29,9 +29,13 @@ impl Clock {
             Self { time: self.time.saturating_add(uptime.saturating_sub(self.uptime)), read_at: now, uptime };
     }
 
+    pub fn at(&self, now: Instant) -> Duration {
+        self.time.saturating_add(now.saturating_duration_since(self.read_at))
+    }
+
     /// For a slot that opens now.
     pub fn timestamp(&self, now: Instant) -> u64 {
-        self.time.saturating_add(now.saturating_duration_since(self.read_at)).as_secs()
+        self.at(now).as_secs()
     }
 
     /// Whether a slot has a timestamp that was too old already `grace` ago.

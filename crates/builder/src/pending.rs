@@ -10,7 +10,7 @@ use std::{
     hash::Hash,
     ops::Range,
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 pub use flotilla_protocol::{Sender, Session};
@@ -125,35 +125,34 @@ impl Pending {
     }
 
     /// Takes on the sessions that sent a copy. The earlier deadline stands, and the later expiry.
+    ///
+    /// The first session's send is the one that succeeds, so it must have that expiry.
     pub fn join(&mut self, copy: &Self) {
-        for session in &copy.sessions {
-            if !self.sessions.contains(session) {
-                self.sessions.push(*session);
-            }
+        let mut later = copy.sessions.clone();
+        if copy.expires_at_ms > self.expires_at_ms {
+            std::mem::swap(&mut self.sessions, &mut later);
         }
+        later.retain(|session| !self.sessions.contains(session));
+        self.sessions.append(&mut later);
         self.arrived = self.arrived.max(copy.arrived);
         self.since = self.since.min(copy.since);
         self.expires_at_ms = self.expires_at_ms.max(copy.expires_at_ms);
     }
 
-    /// It reads the clock only if it can expire.
-    pub fn time_left(&self) -> Option<Duration> {
-        (self.expires_at_ms != NO_EXPIRY).then(|| time_until(self.expires_at_ms))
+    /// `time` is the [network's](crate::clock).
+    pub fn time_left(&self, time: Duration) -> Option<Duration> {
+        (self.expires_at_ms != NO_EXPIRY)
+            .then(|| Duration::from_millis(self.expires_at_ms).saturating_sub(time))
     }
 
-    pub fn has_expired(&self) -> bool {
-        self.time_left() == Some(Duration::ZERO)
+    pub fn has_expired(&self, time: Duration) -> bool {
+        self.time_left(time) == Some(Duration::ZERO)
     }
 
     /// Starts its deadline no earlier than `start`. Time spent waiting for an earlier nonce does not count.
     pub fn postpone(&mut self, start: Instant) {
         self.since = self.since.max(start);
     }
-}
-
-/// By this machine's clock.
-pub fn time_until(unix_ms: u64) -> Duration {
-    Duration::from_millis(unix_ms).saturating_sub(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
 }
 
 /// The keys that a transaction is known to need before it runs: the sender and its nonce, the target and the access list.

@@ -309,7 +309,10 @@ impl Sequencer {
                 (Some(term), RunNews::SlotOpened(env)) => term.slot_opened(env),
                 (Some(term), RunNews::Chosen(frame)) => term.chosen(frame, now),
                 (Some(term), RunNews::LogHasRoom(has_room)) => term.log_has_room = has_room,
-                (Some(term), RunNews::Redo(chunk)) => term.redo_loaded(head, chunk, now),
+                (Some(term), RunNews::Redo(mut chunk)) => {
+                    chunk.bar_expired(head.clock.at(now));
+                    term.redo_loaded(head, chunk, now)
+                }
                 (Some(term), RunNews::OwedKeys(owed)) => term.owed_keys_loaded(head, owed),
                 (Some(term), RunNews::Tried(finding)) => term.redo_tried(finding),
                 (Some(_), RunNews::Failed) => self.step_down(),

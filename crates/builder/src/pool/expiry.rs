@@ -1,8 +1,11 @@
 //! Transactions leave when they expire, whatever they wait for, so that their nonces are free.
 
 use super::{Pool, Ticket, Wait};
-use crate::pending::{NO_EXPIRY, Pending, Sender, time_until};
-use std::{collections::BTreeSet, time::Instant};
+use crate::pending::{NO_EXPIRY, Pending, Sender};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 /// The expiry, sender and nonce of each transaction in the pool that has an expiry.
 #[derive(Default)]
@@ -23,12 +26,12 @@ fn key(pending: &Pending) -> Option<(u64, Sender, u64)> {
 }
 
 impl Pool {
-    /// Evicts what has expired by this machine's clock or by the open slot's `timestamp`. So whatever the clock says,
+    /// Evicts what has expired by the network's [time](Self::time) or by the open slot's `timestamp`. So whatever the clock says,
     /// a final block at or past an expiry tells a client that no later one has the transaction.
     ///
     /// A sender that is on offer keeps its own until it is back.
     pub fn evict_expired(&mut self, timestamp: u64, now: Instant) -> Vec<Pending> {
-        let is_due = |at: u64| timestamp.saturating_mul(1000) >= at || time_until(at).is_zero();
+        let is_due = |at: u64| timestamp.saturating_mul(1000) >= at || self.time >= Duration::from_millis(at);
         let due = Vec::from_iter(self.expiries.0.iter().copied().take_while(|(at, ..)| is_due(*at)));
         due.into_iter().filter_map(|(_, sender, nonce)| self.remove(sender, nonce, now)).collect()
     }
@@ -69,7 +72,6 @@ mod tests {
     use flotilla_engine::LeftOut;
     use flotilla_machine::exit::Form;
     use flotilla_protocol::{Overload, Params, Refusal};
-    use std::time::Duration;
 
     #[test]
     fn an_exit_does_not_inherit_the_expiry_of_what_it_replaces() {
@@ -79,7 +81,31 @@ mod tests {
         pool.insert(expiring).unwrap();
         let exit = Pending::new(sign_exit(1, 0, U256::from(1)), 0, now);
         assert_eq!(pool.contest(exit, Form::of(&Params::default())).expires_at_ms, 1);
-        assert!(pool.evict_expired(0, now).is_empty());
+        assert!(pool.evict_expired(1, now).is_empty());
+    }
+
+    #[test]
+    fn the_copy_that_succeeds_is_the_first_with_the_latest_expiry() {
+        let (now, mut pool) = (Instant::now(), Pool::default());
+        for (session, expires_at_ms) in [(1, 2_000), (2, 9_000), (3, 9_000), (4, 5_000)] {
+            let mut copy = Pending::new(pending(1, 0, 0, now).transaction, session, now);
+            copy.expires_at_ms = expires_at_ms;
+            pool.insert(copy).unwrap();
+        }
+        assert_eq!(pool.evict_all()[0].sessions[..], [2, 1, 3, 4]);
+    }
+
+    #[test]
+    fn only_the_networks_time_judges_an_expiry() {
+        let (now, mut pool) = (Instant::now(), Pool::default());
+        let mut expiring = pending(1, 0, 0, now);
+        expiring.expires_at_ms = 1_250;
+        pool.insert(expiring).unwrap();
+        let evicted_at = |ms| {
+            pool.time = Duration::from_millis(ms);
+            pool.evict_expired(1, now).len()
+        };
+        assert_eq!([1_249, 1_250].map(evicted_at), [0, 1]);
     }
 
     #[test]
@@ -104,7 +130,7 @@ mod tests {
         };
         let gap = Refusal::NonceTooHigh { expected: 0, got: 1 };
         for wait in [None, Some(gap), Some(Overload::RedoStalled.retry_in(Duration::ZERO))] {
-            let mut pool = Pool::default();
+            let mut pool = Pool { time: Duration::from_secs(1), ..Pool::default() };
             pool.redo_slot_ends_at(1);
             pool.insert(expiring(1, NO_EXPIRY - 1)).unwrap();
             if let Some(wait) = wait {

@@ -94,6 +94,8 @@ pub struct Pool {
     convoys: BTreeMap<Lane, convoy::Convoy>,
     early: early::Early,
     expiries: expiry::Expiries,
+    /// The [network's](crate::clock), as of this step. It judges expiries.
+    pub time: std::time::Duration,
     deadline: late::Deadline,
     fits: fit::Fits,
     /// Emptied queues. The allocator would give memory that another core has just freed.
@@ -124,6 +126,7 @@ impl Pool {
             convoys: BTreeMap::new(),
             early: Default::default(),
             expiries: Default::default(),
+            time: Default::default(),
             deadline: Default::default(),
             fits: Default::default(),
             spare: Vec::new(),

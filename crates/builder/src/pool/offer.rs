@@ -164,7 +164,7 @@ impl Pool {
     fn extend_turn(&self, number: usize, most: usize, offer: &mut Offer) {
         for _ in 0..most {
             let Turn { queue, offered, line, .. } = &offer.turns[number];
-            let Some(pending) = queue.get(*offered).filter(|it| !it.has_expired()) else { return };
+            let Some(pending) = queue.get(*offered).filter(|it| !it.has_expired(self.time)) else { return };
             let follows = pending.nonce - queue[0].nonce == *offered as u64;
             // A storm gets no ride in another line behind its senders' other transactions, and nothing does behind a priority call.
             let is_stowaway = || {
@@ -305,7 +305,7 @@ impl Pool {
         let Turn { sender, mut queue, .. } = turn;
         match obstacle {
             None => {
-                while let Some(expired) = queue.pop_front_if(|first| first.has_expired()) {
+                while let Some(expired) = queue.pop_front_if(|first| first.has_expired(self.time)) {
                     self.forget(&expired);
                     settled.refused.push((expired, Refusal::Expired));
                 }
@@ -350,16 +350,17 @@ impl Pool {
         now: Instant,
         refused: &mut Vec<(Pending, Refusal)>,
     ) {
+        let time = self.time;
         let deadline = |it: &Pending| {
             let patience = it.arrived + EARLY_NONCE_WAIT;
-            it.time_left().map_or(patience, |left| patience.min(now + left.min(EARLY_NONCE_WAIT)))
+            it.time_left(time).map_or(patience, |left| patience.min(now + left.min(EARLY_NONCE_WAIT)))
         };
         let (expired, mut waiting): (VecDeque<_>, VecDeque<_>) =
             queue.into_iter().partition(|pending| deadline(pending) <= now);
         for pending in expired {
             self.forget(&pending);
             let gap = Refusal::NonceTooHigh { expected, got: pending.nonce };
-            let refusal = if pending.has_expired() { Refusal::Expired } else { gap };
+            let refusal = if pending.has_expired(self.time) { Refusal::Expired } else { gap };
             refused.push((pending, refusal));
         }
         if let Some(first) = waiting.iter().map(deadline).min() {

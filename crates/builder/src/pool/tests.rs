@@ -470,7 +470,7 @@ fn a_gap_a_refusal_an_expiry_or_a_cold_key_under_one_nonce_key_delays_no_other()
         pending.expires_at_ms = if (key, nonce) == (1, 0) { 1 } else { pending.expires_at_ms };
         pool.insert(pending).unwrap();
     }
-    assert_eq!(pool.evict_expired(0, now).len(), 1);
+    assert_eq!(pool.evict_expired(1, now).len(), 1);
     let settled = turn(&mut pool, now, |it| match it.sender().key[31] {
         1 | 2 => gap(it),
         3 => Some(LeftOut::Refused(Overload::ColdReads.retry_in(MS))),

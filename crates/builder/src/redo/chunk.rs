@@ -5,10 +5,7 @@ use super::{
     cost::Cost,
     kept::{Entry, Transactions},
 };
-use crate::{
-    digest::{self, Digest},
-    pending::time_until,
-};
+use crate::digest::{self, Digest};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::{Bytes, TxHash};
 use flotilla_engine::LongRuns;
@@ -117,11 +114,8 @@ impl Item {
         Self { place, transaction: transaction.map(Arc::new), ..Self::default() }
     }
 
-    /// It is new but gets an old timestamp, so the clock judges its expiry too, as it does any send's.
     fn competing(place: u64, raw: &Bytes, ids: ChainIds) -> Self {
-        let transaction = Transaction::recover(raw.clone(), ids).ok();
-        let expiry = transaction.as_ref().and_then(Transaction::expires_at_ms);
-        Self { is_barred: expiry.is_some_and(|at| time_until(at).is_zero()), ..Self::new(place, transaction) }
+        Self::new(place, Transaction::recover(raw.clone(), ids).ok())
     }
 
     fn revoked(place: u64, (entry, raw): (&Entry, Bytes), ids: ChainIds) -> Self {
@@ -184,6 +178,15 @@ impl Chunk {
         let asked = chunk.items.iter().filter_map(|item| Some(item.runnable()?.envelope.gas_limit()));
         let long_time = chunk.items.iter().map(|item| item.cost.expected_time()).sum();
         Self { highest_gas_limit: asked.max().unwrap_or(0), long_time, ..chunk }
+    }
+
+    /// A competing transaction is new but gets an old timestamp, so the network's `time` judges its expiry too, as it does
+    /// any send's.
+    pub fn bar_expired(&mut self, time: Duration) {
+        for item in self.items.iter_mut().filter(|item| item.revoked.is_none()) {
+            let expiry = item.transaction.as_deref().and_then(Transaction::expires_at_ms);
+            item.is_barred |= expiry.is_some_and(|at| time >= Duration::from_millis(at));
+        }
     }
 
     /// There is an item for each place even if the frame has too few, since the cursor counts what the log counted.

@@ -135,6 +135,7 @@ impl Term {
         let blocks_all = is_stalled && (is_closed || self.is_blocked_by_redo());
         self.admission.tick(is_closed || blocks_all, now);
         let timestamp = self.run.env.as_ref().unwrap_or(head.tip.env()).timestamp;
+        self.pool.time = head.clock.at(now);
         for expired in self.pool.evict_expired(timestamp, now) {
             self.outbox.refuse(expired, Refusal::Expired);
         }
