@@ -8,8 +8,10 @@
 
 **Fix.** From rules 5, a gateway's connection to a builder or log node that has not opened in 300 ms is also tried through each voter, with TLS from end to end. It closes once the direct way works. Following another voter was not built: it mends only the leader's link, and a receipt still needs the leader to name its branch.
 
-**Test.** `a_gateway_reaches_the_builder_through_a_voter_until_its_own_link_heals`, whose first call fails with the relay off. The tester's case now gets a receipt after 3.1 s, or a refusal after 2.8 s. Two `known_n594_…` tests show that the builder stays out of reach before rules 5, and past a link that resets connections.
+**Test.** `a_gateway_reaches_the_builder_through_a_voter_until_its_own_link_heals`, whose first call fails with the relay off. The tester's case now gets a receipt after 3.1 s, or a refusal after 2.8 s.
 
 A link that is slow but open is [N686](N686-slow-builder-link-leaves-sends-unanswered.md).
 
-**Cost:** a voter carries that gateway's traffic meanwhile. A node that is merely slow to shake hands can be reached through a voter for 5 s, and calls in flight then fail once. A firewall that resets connections looks like a stopped node, and is not bypassed.
+**Cost:** a voter carries that gateway's traffic meanwhile. A node that is merely slow to shake hands can be reached through a voter for 5 s, and calls in flight then fail once.
+
+**Resets.** A firewall that resets connections looks like a stopped node. Trying voters at every refusal would cost them a handshake every few milliseconds for each dead node, and delay the news of its death. So they are tried after 1 s of refusals, and then every 5 s, for at most 1 s. The test is `a_gateway_reaches_the_builder_past_a_link_that_resets_connections`.

@@ -364,7 +364,7 @@ async fn assert_reaches_builder(link_resets: bool) {
     };
     tokio::select! {
         () = reset, if link_resets => {}
-        reached = tokio::time::timeout(Duration::from_secs(3), calls) => reached.expect("N594: it found no other way"),
+        reached = tokio::time::timeout(Duration::from_secs(3), calls) => reached.expect("it found no other way"),
     }
 }
 
@@ -374,8 +374,7 @@ async fn a_gateway_reaches_the_builder_past_a_silent_link() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "N594:")]
-async fn known_n594_a_gateway_reaches_the_builder_past_a_link_that_resets_connections() {
+async fn a_gateway_reaches_the_builder_past_a_link_that_resets_connections() {
     assert_reaches_builder(true).await;
 }
 

@@ -7,6 +7,7 @@ use super::{CONNECT_TIMEOUT, Dialer, Opened, lookup::Lookup};
 use crate::{Address, Caller, Roster, Router, Tunnel, wire};
 use flotilla_protocol::cluster::{NodeSpec, Role};
 use futures::{FutureExt, StreamExt, TryFutureExt, future::ready, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{
     io::{self, ErrorKind},
@@ -16,13 +17,41 @@ use std::{
 };
 use tokio::{
     io::copy_bidirectional,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 /// How long the direct way is tried alone.
 const HEAD_START: Duration = Duration::from_millis(300);
 /// How often a relayed connection tries the direct way, to close once that works.
 const DIRECT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// How long a link may reset connections before voters are tried, and how long they then have.
+const RESET_DETOUR: Duration = Duration::from_secs(1);
+
+/// A link that resets connections looks like a node that has stopped, which is far likelier, and whose callers must learn
+/// that at once. So voters are tried only after a while, and then seldom. This holds when that is next due.
+#[derive(Default)]
+pub(super) struct Resets(Mutex<Option<Instant>>);
+
+impl Resets {
+    fn is_due(&self) -> bool {
+        let (mut next, now) = (self.0.lock(), Instant::now());
+        let is_due = now >= *next.get_or_insert(now + RESET_DETOUR);
+        if is_due {
+            *next = Some(now + DIRECT_INTERVAL);
+        }
+        is_due
+    }
+
+    fn forget(&self) {
+        *self.0.lock() = None;
+    }
+}
+
+fn is_reset(error: &io::Error) -> bool {
+    use ErrorKind::*;
+    matches!(error.kind(), ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof)
+}
 
 /// A tunnel's opening. The voter finds the address itself.
 #[derive(Serialize, Deserialize)]
@@ -64,7 +93,11 @@ impl Dialer {
                 Err(cut) if matches!(cut.kind(), ErrorKind::HostUnreachable | ErrorKind::NetworkUnreachable) => {
                     self.through_any_voter(addresses).await.ok_or(cut)
                 }
-                opened => opened,
+                Err(refusal) if is_reset(&refusal) && self.resets.is_due() => {
+                    let relayed = timeout(RESET_DETOUR, self.through_any_voter(addresses)).await;
+                    relayed.ok().flatten().inspect(|_| self.resets.forget()).ok_or(refusal)
+                }
+                opened => opened.inspect(|_| self.resets.forget()),
             },
             Some(opened) = relayed => Ok(opened),
         }
