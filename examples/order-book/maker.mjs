@@ -40,7 +40,11 @@ export async function startMaker(client, book, chainIds) {
     ];
     // Quoting twice does no harm, so it need not wait for proof that the first never runs.
     const again = () => serial === newest && quote();
-    const sent = sender.send({ ...run(...legs), onRefusal: (error) => /expired|overloaded/.test(`${error}`) && again() }).then(
+    /** After a refusal for load, the sender tries this one again until it expires. @type {NodeJS.Timeout | undefined} */
+    let expiry;
+    const onRefusal = (/** @type {unknown} */ error) =>
+      /overloaded/.test(`${error}`) ? (expiry = setTimeout(again, QUOTE_LIFETIME_MS)) : /expired/.test(`${error}`) && again();
+    const sent = sender.send({ ...run(...legs), onRefusal }).then(
       ({ status }) => {
         if (status === "success") events.emit("quoted", quotedFor);
         else if (serial === newest) events.emit("error", new Error("the newest quote reverted"));
@@ -48,7 +52,7 @@ export async function startMaker(client, book, chainIds) {
       (error) => (error instanceof RefusedError && error.reason ? again() : events.emit("error", error)),
     );
     underWay.add(sent);
-    sent.finally(() => underWay.delete(sent));
+    sent.finally(() => (clearTimeout(expiry), underWay.delete(sent)));
   }
 
   /** @param {RpcLog} log */

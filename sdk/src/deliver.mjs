@@ -7,15 +7,21 @@ import { DroppedError, RefusedError, UnknownOutcomeError, untilProved } from "./
 import { expiryIn } from "./expiry.mjs";
 import { waitForFinality } from "./finality.mjs";
 import { fateOnceClosed, nodesOf, read, replyOf, retryAfterOf } from "./gateway.mjs";
+import { PATIENCE_MS } from "./members.mjs";
 import { nextNonce, nonceKeyIn } from "./nonces.mjs";
 import { optionalNumber } from "./numbers.mjs";
-import { defaultSignal, jittered, ownReply, sleep, unlessAborted } from "./waits.mjs";
+import { defaultSignal, firstWithin, jittered, ownReply, sleep, unlessAborted } from "./waits.mjs";
 
 /** @import { Client, Hex, TransactionSerialized } from "viem" */
 /** @import { Receipt } from "./errors.mjs" */
 /** @import { OutcomeOptions } from "./finality.mjs" */
 /** @import { SigningOptions } from "./send.mjs" */
-/** @typedef {{ onRefusal?: (error: unknown) => void, untilFinal?: (atMs: number, signal: AbortSignal) => Promise<void> }} Hooks */
+/**
+ * @typedef {object} Hooks
+ * @property {(error: unknown) => void} [onRefusal] For the first refusal.
+ * @property {() => void} [onLastingRefusal] For the first that no retry is likely to get past.
+ * @property {(atMs: number, signal: AbortSignal) => Promise<void>} [untilFinal]
+ */
 /** @typedef {OutcomeOptions & { raw: Hex, expiresAtMs?: number }} ResendParameters */
 
 /** With no time for a retry, these say that the same bytes will fare no better. */
@@ -74,40 +80,75 @@ export async function settle(client, { receipt, raw }, { abi, throwOnRevert = tr
  * @param {Hooks & { isResend: boolean }} caller
  * @returns {Promise<Receipt>}
  */
-async function deliver(client, { raw, expiresAtMs, signal = defaultSignal() }, { isResend, onRefusal, untilFinal }) {
+async function deliver(client, { raw, expiresAtMs, signal = defaultSignal() }, { isResend, onRefusal, onLastingRefusal, untilFinal }) {
   const [hash, expiry, unsigned] = [keccak256(raw), expiryOf(raw), optionalNumber("expiresAtMs", expiresAtMs)];
-  /** @type {any} */
-  const request = { method: "eth_sendRawTransactionSync", params: [raw, null, { resend: true, expiresAtMs: unsigned === undefined ? undefined : toHex(unsigned) }] };
   const turns = nodesOf(client).map((node) => ({ node, due: 0 }));
-  let [cause, refusal, wasOnlyRefused] = [signal.reason, undefined, !isResend];
-  for (let attempt = 0; ; attempt++) {
-    const turn = turns.reduce((first, other) => (other.due < first.due ? other : first));
-    if (turn.due) await sleep(turn.due - performance.now(), signal);
-    // Nothing can settle it sooner, and thousands may be waiting.
-    if (refusal && Date.now() >= expiry) await untilFinal?.(expiry, signal);
-    if (refusal || (attempt > 0 && Date.now() >= expiry)) {
-      const fate = await finalFate(turn.node, raw, signal).catch(() => undefined);
-      if (fate === "dropped" && !wasOnlyRefused) throw new DroppedError({ hash });
-      if (typeof fate === "string") throw new RefusedError({ cause: refusal ?? cause });
-      if (fate) return fate;
-    }
-    if (signal.aborted) throw new UnknownOutcomeError({ hash, raw, cause: refusal ?? cause });
+  /** The tries that have not ended. The same bytes are safe on any number of gateways. @type {Set<Promise<void>>} */
+  const out = new Set();
+  let [cause, wasRefused, wasOnlyRefused, tries] = [signal.reason, false, !isResend, 0];
+  /** @type {unknown} */
+  let refusal;
+  /** @type {Receipt | Error | undefined} */
+  let outcome;
 
+  /** @param {(typeof turns)[number]} turn @param {number} nth */
+  async function tryOnce(turn, nth) {
+    if (refusal || (nth > 0 && Date.now() >= expiry)) {
+      const fate = await finalFate(turn.node, raw, signal).catch(() => undefined);
+      if (fate === "dropped" && !(wasOnlyRefused && out.size === 1)) outcome ??= new DroppedError({ hash });
+      else outcome ??= typeof fate === "string" ? new RefusedError({ cause: refusal ?? cause }) : fate;
+    }
+    if (outcome || signal.aborted) return;
+
+    // A gateway searches longer before it refuses a resend.
+    const options = { resend: isResend || nth > 0 || undefined, expiresAtMs: unsigned === undefined ? undefined : toHex(unsigned) };
+    const request = /** @type {any} */ ({ method: "eth_sendRawTransactionSync", params: [raw, null, options] });
     const sent = turn.node.request(request, { retryCount: 0 }).then((/** @type {any} */ receipt) => {
       if (receipt?.transactionHash !== hash) throw new Error("the reply is not this transaction's receipt");
       return formatTransactionReceipt(receipt);
     });
     const { result, error } = await ownReply(signal, sent);
-    if (result) return result;
+    if ((outcome ??= result)) return;
     cause = error ?? signal.reason;
     const [code, wait] = [replyOf(error)?.code ?? 0, retryAfterOf(error)];
     wasOnlyRefused &&= code === NOT_READY || REFUSALS.includes(code);
-    if (!refusal && REFUSALS.includes(code) && (wait === undefined || (untilFinal && Date.now() >= expiry))) {
-      refusal = error;
-      onRefusal?.(error);
+    if (!refusal && REFUSALS.includes(code)) {
+      if (!wasRefused) onRefusal?.(error);
+      wasRefused = true;
+      if (wait === undefined || (untilFinal && Date.now() >= expiry)) {
+        refusal = error;
+        onLastingRefusal?.();
+      }
     }
-    turn.due = performance.now() + jittered(wait ?? Math.min(25 * 2 ** attempt, 1000));
+    turn.due = performance.now() + jittered(wait ?? Math.min(25 * 2 ** nth, 1000));
   }
+
+  /** The newest try has until then to itself. */
+  let aloneUntil = 0;
+  while (!outcome && !signal.aborted) {
+    const turn = turns.reduce((first, other) => (other.due < first.due ? other : first));
+    const now = performance.now();
+    const wait = (aloneUntil > now ? aloneUntil : turn.due) - now;
+    if (wait > 0 && out.size > 0) {
+      await firstWithin(wait, out);
+      continue;
+    }
+    if (wait > 0) await sleep(wait, signal);
+    // Nothing can settle it sooner, and thousands may be waiting.
+    if (refusal && Date.now() >= expiry) await untilFinal?.(expiry, signal);
+    [turn.due, aloneUntil] = [Infinity, performance.now() + PATIENCE_MS];
+    const nth = tries++;
+    const tried = tryOnce(turn, nth).finally(() => {
+      out.delete(tried);
+      if (nth === tries - 1) aloneUntil = 0;
+    });
+    out.add(tried);
+  }
+  // An abort ends each at once.
+  if (!outcome) await Promise.all(out);
+  if (outcome instanceof Error) throw outcome;
+  if (!outcome) throw new UnknownOutcomeError({ hash, raw, cause: refusal ?? cause });
+  return outcome;
 }
 
 /** @param {Hex} raw */

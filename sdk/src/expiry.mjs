@@ -2,7 +2,8 @@
 
 import { isAddressEqual, toHex } from "viem";
 import { read } from "./gateway.mjs";
-import { cached, sleep, unlessAborted } from "./waits.mjs";
+import { PATIENCE_MS } from "./members.mjs";
+import { cached, firstWithin, sleep, unlessAborted } from "./waits.mjs";
 
 /** @import { AccessList, Client } from "viem" */
 
@@ -10,6 +11,9 @@ const EXPIRY_ADDRESS = "0x000000000000000000000000000000000000f109";
 /** It outlasts a fault, and leaves finality time to pass it within the default signal. */
 export const LIFETIME_MS = 30_000;
 const FINALITY_POLL_MS = 500;
+const CLOCK_FRESH_MS = 1000;
+/** It outlasts a silent member of a `fallback`. */
+const FIRST_CLOCK_WAIT_MS = 2 * PATIENCE_MS;
 
 /** @param {bigint} atMs @returns {AccessList[number]} */
 export const expiryItem = (atMs) => ({ address: EXPIRY_ADDRESS, storageKeys: [toHex(atMs, { size: 32 })] });
@@ -19,13 +23,23 @@ export const expiryIn = (accessList) =>
   Math.min(...accessList.filter(({ address }) => isAddressEqual(address, EXPIRY_ADDRESS)).flatMap(({ storageKeys }) => storageKeys.map(Number)));
 
 /**
- * Reads the network's time, and gives a function that adds to a time of this machine's as much as that is behind.
- * @param {Client} client @param {AbortSignal} signal
+ * Gives a function that tells how far this machine's clock is behind the network's time. Only its first calls wait for a
+ * read, and not for long. Later ones have the last result.
+ * @param {Client} client
  */
-export async function readClock(client, signal) {
-  const header = await read(client, "eth_getHeaderByNumber", ["latest"], signal).catch(() => undefined);
-  const behindMs = Math.max(0, Number(header?.timestamp ?? 0) * 1000 - Date.now());
-  return (/** @type {number} */ localMs) => localMs + behindMs;
+export function clockWatch(client) {
+  let behindMs = 0;
+  const refresh = cached(CLOCK_FRESH_MS, async () => {
+    const header = await read(client, "eth_getHeaderByNumber", ["latest"]).catch(() => undefined);
+    if (header) behindMs = Math.max(0, Number(header.timestamp) * 1000 - Date.now());
+  });
+  /** @type {Promise<unknown> | undefined} */
+  let first;
+  return async () => {
+    const refreshed = refresh();
+    await (first ??= firstWithin(FIRST_CLOCK_WAIT_MS, [refreshed]));
+    return behindMs;
+  };
 }
 
 /**

@@ -1,9 +1,10 @@
 // Reads from a gateway.
 
 import { createClient, formatTransactionReceipt, http, toHex } from "viem";
+import { askAny, byHealth, membersOf, watched } from "./members.mjs";
 import { defaultSignal, jittered, sleep, unlessAborted } from "./waits.mjs";
 
-/** @import { Client, Hash, Transport } from "viem" */
+/** @import { Client, Hash } from "viem" */
 /** @import { Receipt } from "./errors.mjs" */
 /** @import { TransactionStatus } from "./lookups.mjs" */
 /** @typedef {{ code: number, details: string, data?: { reason?: string, retryAfterMs?: number } }} ErrorReply */
@@ -19,23 +20,14 @@ export function gatewayOf(client) {
 }
 
 /**
- * A `fallback` transport repeats a request that fails, and reports only the last error. So a send goes to one member.
- * @param {{ request: Client["request"], transport?: Record<string, any> }} client
- * @returns {Client["request"][]}
- */
-export function membersOf({ request, transport }) {
-  /** @type {ReturnType<Transport>[] | undefined} */
-  const members = transport?.transports;
-  return members?.flatMap((member) => membersOf({ request: member.request, transport: member.value })) ?? [request];
-}
-
-/**
- * A client for each member. Reads that prove something only together must go to one, since a follower is behind the rest.
+ * A client for each member, the silent ones last. Reads that prove something only together must go to one, since a follower is behind the rest.
  * @param {Client} client @returns {Client[]}
  */
 export function nodesOf(client) {
   const gateway = gatewayOf(client);
-  return membersOf(gateway).map((request) => ({ ...gateway, request }));
+  const [members, transport] = [membersOf(gateway), { ...gateway.transport, transports: undefined }];
+  const requests = members.length > 1 ? byHealth(members).map(watched) : members;
+  return requests.map((request) => ({ ...gateway, transport, request: /** @type {Client["request"]} */ (request) }));
 }
 
 /** An error, its cause, and so on. @param {unknown} error @returns {any[]} */
@@ -47,6 +39,9 @@ export function causesOf(error) {
 
 /** The JSON-RPC error behind a failed request, if it was answered. @param {unknown} error @returns {ErrorReply | undefined} */
 export const replyOf = (error) => causesOf(error).find(({ name }) => name === "RpcRequestError");
+
+/** Whether a node has said more than that it is unavailable. @param {unknown} error */
+const isAnswer = (error) => (replyOf(error)?.code ?? -32002) !== -32002;
 
 /**
  * The wait in milliseconds that a failed request was asked for, by a gateway's `retryAfterMs` or by HTTP's `Retry-After`.
@@ -64,14 +59,14 @@ export function retryAfterOf(error) {
  * @param {Client} client @param {string} method @param {unknown[]} params @returns {Promise<any>}
  */
 export async function read(client, method, params, signal = defaultSignal()) {
-  const { request, transport } = gatewayOf(client);
-  const { retryCount = 0, retryDelay = 0 } = transport;
+  const gateway = gatewayOf(client);
+  const [members, { retryCount = 0, retryDelay = 0 }] = [membersOf(gateway), gateway.transport];
+  const call = /** @type {any} */ ({ method, params });
   for (let failures = 0; ; ) {
     try {
-      return await unlessAborted(signal, request(/** @type {any} */ ({ method, params }), { retryCount: 0 }));
+      return await unlessAborted(signal, members.length > 1 ? askAny(members, call, isAnswer) : gateway.request(call, { retryCount: 0 }));
     } catch (error) {
-      const reply = replyOf(error);
-      const mayRetry = (!reply || reply.code === -32002) && failures < retryCount;
+      const mayRetry = !isAnswer(error) && failures < retryCount;
       const wait = retryAfterOf(error) ?? (mayRetry ? retryDelay * 2 ** failures++ : undefined);
       if (wait === undefined || !(await sleep(jittered(wait), signal))) throw error;
     }

@@ -3,7 +3,7 @@
 import { bytesToBigInt, bytesToHex, formatTransactionRequest, isAddressEqual } from "viem";
 import { declareChains } from "./declare.mjs";
 import { storeAndDeliver } from "./deliver.mjs";
-import { LIFETIME_MS, expiryItem, readClock } from "./expiry.mjs";
+import { LIFETIME_MS, clockWatch, expiryItem } from "./expiry.mjs";
 import { read, replyOf } from "./gateway.mjs";
 import { nextNonce } from "./nonces.mjs";
 import { optionalNumber } from "./numbers.mjs";
@@ -49,14 +49,14 @@ export function sendWithKey(client, chainId, signer, { nonce, maxFeePerGas, expi
 
   /** @param {() => void} [endTurn] */
   async function signAndDeliver(endTurn) {
-    const [fee, timeFrom] = await Promise.all([maxFeePerGas ?? read(client, "eth_gasPrice", [], signal).then(usualFee), readClock(client, signal)]);
+    const [fee, behindMs] = await Promise.all([maxFeePerGas ?? read(client, "eth_gasPrice", [], signal).then(usualFee), unlessAborted(signal, clockWatch(client)())]);
     const [declared, next] = await Promise.all([declareChains(client, { ...call, maxFeePerGas: fee, signal }), nonce ?? pendingNonce()]);
     const plain = unique(declared, fee);
-    const expiring = listing(plain, expiryItem(givenExpiry ?? BigInt(timeFrom(Date.now()) + LIFETIME_MS)));
+    const expiring = listing(plain, expiryItem(givenExpiry ?? BigInt(Date.now() + behindMs + LIFETIME_MS)));
     const chosen = givenExpiry === undefined && (await paysOnlyFor(plain, expiring)) ? plain : expiring;
     const raw = await sign(signer, { ...chosen, chainId, nonce: next, maxFeePerGas: fee }, signal);
     // A refusal takes a while to become final, and the next send may have its nonce meanwhile. Only one of them can execute.
-    return { raw, receipt: await storeAndDeliver(client, { raw, signal, onSigned }, { onRefusal: endTurn }) };
+    return { raw, receipt: await storeAndDeliver(client, { raw, signal, onSigned }, { onLastingRefusal: endTurn }) };
   }
   return nonce === undefined ? inTurn(`${chainId} ${signer.address.toLowerCase()}`, signal, signAndDeliver) : signAndDeliver();
 }

@@ -4,7 +4,8 @@ import { isHash } from "viem";
 import { DroppedError, UnknownOutcomeError, untilProved } from "./errors.mjs";
 import { findReceipt, getStatus, nodesOf } from "./gateway.mjs";
 import { getTransactionStatus } from "./lookups.mjs";
-import { defaultSignal, sleep } from "./waits.mjs";
+import { PATIENCE_MS } from "./members.mjs";
+import { defaultSignal, firstWithin, sleep } from "./waits.mjs";
 
 /** @import { Client } from "viem" */
 /** @import { Lookup, TransactionStatus } from "./lookups.mjs" */
@@ -28,7 +29,10 @@ async function poll(client, { hash, signal = defaultSignal() }, states) {
     let finalSlot = -1;
     try {
       if (droppedBy < Infinity) ({ finalSlot } = await getStatus(node, signal));
-      const status = await getTransactionStatus(node, { hash, signal });
+      // Each round of the nodes is given longer, in case all are slow.
+      const patience = nodes.length > 1 ? PATIENCE_MS * Math.min(1 + Math.floor(turn / nodes.length), 10) : Infinity;
+      const status = await firstWithin(patience, [getTransactionStatus(node, { hash, signal })]);
+      if (!status) throw new Error("the node did not answer in time");
       const { state, searchedThrough } = status;
       const receipt = states.includes(state) && (await findReceipt(node, hash, status, signal));
       if (receipt) return receipt;

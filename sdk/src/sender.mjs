@@ -4,10 +4,10 @@ import { bytesToBigInt, isAddressEqual } from "viem";
 import { callOf, declareChains, signerOf } from "./declare.mjs";
 import { settle, storeAndDeliver } from "./deliver.mjs";
 import { DroppedError, RefusedError } from "./errors.mjs";
-import { LIFETIME_MS, expiryItem, finalityWatch, readClock } from "./expiry.mjs";
+import { LIFETIME_MS, clockWatch, expiryItem, finalityWatch } from "./expiry.mjs";
 import { read } from "./gateway.mjs";
 import { listing, randomBytes, sign, unique, usualFee } from "./key.mjs";
-import { NEW_KEY_GAS, nextNonce, nonceKeyItem } from "./nonces.mjs";
+import { NEW_KEY_GAS, hasUsedKey, nextNonce, nonceKeyItem } from "./nonces.mjs";
 import { optionalNumber } from "./numbers.mjs";
 import { cached, defaultSignal, turns, unlessAborted } from "./waits.mjs";
 
@@ -30,7 +30,7 @@ import { cached, defaultSignal, turns, unlessAborted } from "./waits.mjs";
 /** @typedef {PoolOptions & Pick<DeclareOptions, "account"> & Omit<KeyedOptions, "signal">} SenderOptions */
 /** @typedef {{ key: bigint, nonce?: number }} Key Its nonce is read if it is not known. */
 
-/** How long the fee and the network's time are used before they are read again. */
+/** How long the fee is used before it is read again. */
 const FRESH_MS = 1000;
 
 /**
@@ -60,7 +60,17 @@ export function createSender(client, { account, maxInFlight = 1024, firstKey, ..
   const sharedPrice = cached(FRESH_MS, () => read(client, "eth_gasPrice", []));
   /** One failed read must not fail every call that shared it. @param {AbortSignal} signal */
   const price = (signal) => sharedPrice().catch(() => read(client, "eth_gasPrice", [], signal));
-  const clock = cached(FRESH_MS, () => readClock(client, defaultSignal()));
+  const clock = clockWatch(client);
+
+  /**
+   * Only a key's first use costs more, so that gas would otherwise go to the call. On an upgraded network a new key starts
+   * above 0, and the key's word in the system contract tells.
+   * @param {bigint} key @param {AbortSignal} signal
+   */
+  async function lookUp(key, signal) {
+    const nonce = await nextNonce(client, signer.address, key, "pending", signal);
+    return { nonce, isUsed: nonce > 0 && (await hasUsedKey(client, signer.address, key, signal)) };
+  }
 
   /**
    * As `send`, with the same errors. After any but `UnknownOutcomeError`, the call will not take effect.
@@ -80,17 +90,17 @@ export function createSender(client, { account, maxInFlight = 1024, firstKey, ..
     let left = held;
 
     async function signAndDeliver() {
-      const known = held.nonce ?? nextNonce(client, signer.address, held.key, "pending", signal);
-      const [fee, timeFrom, nonce] = await unlessAborted(signal, Promise.all([givenFee ?? price(signal).then(usualFee), clock(), known]));
+      const known = held.nonce === undefined ? lookUp(held.key, signal) : { nonce: held.nonce, isUsed: true };
+      const [fee, behindMs, { nonce, isUsed }] = await unlessAborted(signal, Promise.all([givenFee ?? price(signal).then(usualFee), clock(), known]));
       const declared = await declareChains(client, { ...call, account: signer, maxFeePerGas: fee, signal });
-      const expiry = timeFrom(calledAt) + lifetime;
+      const expiry = calledAt + behindMs + lifetime;
       if (Date.now() >= calledAt + lifetime) throw Object.assign(new RefusedError({ cause: new Error("it expired before it was signed") }), { reason: "expired" });
-      const keyed = listing(listing(unique(declared, fee), expiryItem(BigInt(expiry))), nonceKeyItem(held.key), NEW_KEY_GAS);
+      const keyed = listing(listing(unique(declared, fee), expiryItem(BigInt(expiry))), nonceKeyItem(held.key), isUsed ? 0n : NEW_KEY_GAS);
       const raw = await sign(signer, { ...keyed, chainId: chain.id, nonce, maxFeePerGas: fee }, signal);
       left = undefined;
       // A callback's error must not pass for the send's.
-      const refused = (/** @type {unknown} */ error) => (endTurn(), queueMicrotask(() => onRefusal?.(error)));
-      const receipt = await storeAndDeliver(client, { raw, signal, onSigned }, { onRefusal: refused, untilFinal }).catch((error) => {
+      const refused = (/** @type {unknown} */ error) => queueMicrotask(() => onRefusal?.(error));
+      const receipt = await storeAndDeliver(client, { raw, signal, onSigned }, { onRefusal: refused, onLastingRefusal: endTurn, untilFinal }).catch((error) => {
         if (error instanceof RefusedError || error instanceof DroppedError) left = { key: held.key };
         throw error;
       });

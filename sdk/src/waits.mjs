@@ -49,6 +49,18 @@ export async function sleep(ms, signal) {
   return !signal.aborted;
 }
 
+/**
+ * The first of `work` to settle, or nothing after `ms`. The work goes on.
+ * @template T @param {number} ms @param {Iterable<Promise<T>>} work @returns {Promise<T | undefined>}
+ */
+export function firstWithin(ms, work) {
+  /** @type {ReturnType<typeof setTimeout> | undefined} */
+  let timer;
+  /** @type {Promise<undefined>} */
+  const late = new Promise((resolve) => (timer = ms < Infinity ? setTimeout(() => resolve(undefined), Math.min(ms, LONGEST_TIMER)) : undefined));
+  return Promise.race([...work, late]).finally(() => clearTimeout(timer));
+}
+
 /** Up to a quarter longer, so that clients that were refused together do not return together. @param {number} ms */
 export const jittered = (ms) => ms * (1 + Math.random() / 4);
 

@@ -3,7 +3,7 @@
 import { formatTransactionRequest, isHash, toHex } from "viem";
 import { declare } from "./declare.mjs";
 import { RefusedError, UnknownOutcomeError } from "./errors.mjs";
-import { membersOf } from "./gateway.mjs";
+import { membersOf } from "./members.mjs";
 import { pollReceipt } from "./poll.mjs";
 import { ownReply, unlessAborted } from "./waits.mjs";
 

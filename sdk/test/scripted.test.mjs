@@ -31,6 +31,7 @@ const USUAL = {
   eth_chainId: [result("0x1f5")],
   eth_getTransactionCount: [result("0x7")],
   flotilla_getNonce: [result("0x3")],
+  eth_getStorageAt: [result("0x0")],
   eth_gasPrice: [result("0xffffffffffff")],
   eth_getBalance: [result("0xffffffffffffffffffff")],
   eth_getHeaderByNumber: [blockAt(0)],
@@ -72,7 +73,7 @@ test("one signature outlasts every kind of passing failure", async () => {
     const { transactionHash } = await send(client, { ...payment, onSigned, expiresAtMs: 9 });
     const [[raw]] = signed;
     assert.deepEqual(signed, [[raw, 0]]);
-    assert.deepEqual(asked(SEND), Array(2).fill([raw, null, { resend: true }]));
+    assert.deepEqual(asked(SEND), [[raw, null, {}], [raw, null, { resend: true }]]);
     assert.equal(expiryOf(raw), 9);
     assert.equal(transactionHash, keccak256(raw));
   }
@@ -603,4 +604,73 @@ test("on the package's chains, viem takes a transaction for a replacement only i
     });
     assert.equal(Number((await waitForTransactionReceipt(client, { hash })).transactionHash), key);
   }
+});
+
+test("a first try that is told of another copy asks again for the receipt", async () => {
+  for (const code of [-32010, -32011]) {
+    const { client } = gateway({ [SEND]: [(params) => (params[2].resend ? executed(params) : error(code, "", hash)())] });
+    assert.equal((await send(client, payment)).status, "success");
+  }
+});
+
+test("a sender adds the gas for a new key only to its first use", async () => {
+  for (const [nonce, word, first] of [["0x0", "0x0", 20_000n], ["0x3", "0x0", 20_000n], ["0x3", "0x3", 0n]]) {
+    const { client, asked } = gateway({ [SEND]: [executed], flotilla_getNonce: [result(nonce)], eth_getStorageAt: [result(word)] });
+    const sender = createSender(client);
+    await sender.send(payment);
+    await sender.send(payment);
+    assert.deepEqual(asked(SEND).map(([raw]) => parseTransaction(raw).gas - 29_600n), [first, 0n]);
+  }
+});
+
+test("onRefusal hears once of a refusal for load, before the retry", async () => {
+  const { client, asked } = gateway({ [SEND]: [overloaded(5), overloaded(5), executed] });
+  const heard = [];
+  await createSender(client).send({ ...payment, onRefusal: () => heard.push(asked(SEND).length) });
+  assert.deepEqual(heard, [1]);
+});
+
+test("a warm sender signs by the last time that it read, while the next read hangs", async (t) => {
+  const { client, asked } = gateway({ [SEND]: [executed], eth_getHeaderByNumber: [blockAt(Date.now() + 1e7), never] });
+  const sender = createSender(client);
+  await sender.send(payment);
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + 5000);
+  await sender.send({ ...payment, signal: AbortSignal.timeout(10_000) });
+  assert.equal(asked("eth_getHeaderByNumber").length, 2);
+  assert.ok(expiryOf(asked(SEND)[1][0]) > Date.now() + 9e6);
+});
+
+test("sends, reads and waits pass over a hung gateway, and return once it answers", async (t) => {
+  const script = { [SEND]: [executed], flotilla_getTransactionStatus: [state("final")], eth_getTransactionReceipt: [found] };
+  const actions = [
+    (client) => send(client, payment),
+    async (client) => resend(client, { raw: await client.account.signTransaction({ to: payment.to, chainId: chain.id, maxFeePerGas: 1n }) }),
+    (client) => waitForFinality(client, { hash }),
+  ];
+  const tries = actions.map(async (act) => {
+    let [isHung, held] = [true, 0];
+    const hanging = Object.entries({ ...USUAL, ...script }).map(([method, [answer]]) => [method, [(params) => (isHung ? (held++, never()) : answer(params))]]);
+    const [first, second] = [gateway(Object.fromEntries(hanging)), gateway(script)];
+    const client = connect(fallback([first.transport, second.transport]));
+    assert.equal((await act(client)).status, "success");
+    const before = held - first.asked("eth_chainId").length;
+    await act(client);
+    assert.equal(held - first.asked("eth_chainId").length, before, "it began at the hung one again");
+    isHung = false;
+    return { client, first };
+  });
+  const healed = await Promise.all(tries);
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + 60_000);
+  for (const { client, first } of healed) {
+    const before = first.asked(SEND).length;
+    for (let sends = 0; first.asked(SEND).length === before; sends++) assert.ok((await send(client, payment)) && sends < 20, "it never returns");
+  }
+});
+
+test("a gateway's answer to a read does not wait for a hung one's", async () => {
+  const [hung, well] = [gateway({ eth_estimateGas: [never] }), gateway({ eth_estimateGas: [error(-32000, "insufficient funds")] })];
+  const client = connect(fallback([hung.transport, well.transport]));
+  await assert.rejects(send(client, { ...payment, gas: undefined, signal: AbortSignal.timeout(20_000) }), { name: "RefusedError" });
 });

@@ -117,7 +117,7 @@ if (!skip) {
     assert.notEqual(await audit(), "", "V5: it calls that history valid");
   });
 
-  known("N1340", "onRefusal hears of a refusal that asks for a retry, before the retry", async (t) => {
+  test("onRefusal hears of a refusal that asks for a retry, before the retry", async (t) => {
     const [{ account }, stop] = [await newUser(1), new AbortController()];
     let [sends, refusals] = [0, 0];
     const transport = http(httpUrl(1), { timeout: 60_000, onFetchRequest: (_, { body }) => void (sends += Number(`${body}`.includes("eth_sendRawTransaction"))) });
@@ -131,7 +131,7 @@ if (!skip) {
     const ended = assert.rejects(sent, { name: "UnknownOutcomeError" });
     await eventually(() => sends > 2).finally(() => stop.abort());
     await ended;
-    assert.equal(refusals, 1, "N1340: it was refused twice, and has heard nothing");
+    assert.equal(refusals, 1, "it was refused twice, and has heard nothing");
   });
 
   known("N1306", "a client whose other sends have used up its quota can make a priority call", async (t) => {
