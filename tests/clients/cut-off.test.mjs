@@ -27,6 +27,7 @@ function dirWith(config) {
 }
 
 /** Once gateway 1's is killed, a busy machine soon gives its id to another program. */
+let cutsByReset = false;
 let hasFirstProcess = true;
 
 /**
@@ -43,7 +44,9 @@ async function behindProxies(t, isCut, lagMs = () => 0) {
         from.setNoDelay().on("error", () => {}).on("close", () => to.destroy());
         let written = Promise.resolve();
         from.on("data", (bytes) => {
-          if (isCut(name)) return void from.destroy();
+          if (isCut(name) && cutsByReset) return void from.destroy();
+          // A link that garbles is the one kind of cut that no voter is asked to bypass.
+          if (isCut(name)) return void (near.writableEnded || near.end(Buffer.alloc(64)));
           const lag = from === far ? lagMs(name) : 0;
           written = Promise.all([written, lag && sleep(lag)]).then(() => void to.write(bytes));
         });
@@ -88,6 +91,12 @@ test("a gateway is not ready while it is cut off from only the builder, or only 
     cut = "";
     await eventually(async () => (await send()).result);
   }
+
+  await t.test("and sends through a voter if its link to the builder resets", async () => {
+    [cutsByReset, cut] = [true, JSON.parse((await promisify(execFile)(binary, ["status", "--dir", dir, "--json"])).stdout).active_builder];
+    const raw = await sign(2);
+    await eventually(async () => (await ask(urlAt(1, 1), "eth_sendRawTransactionSync", raw, 1_000, { resend: true })).result);
+  });
 });
 
 test("the builder's refusals arrive though all that it says takes over two seconds", { skip }, async (t) => {
@@ -105,6 +114,7 @@ test("the builder's refusals arrive though all that it says takes over two secon
     t.diagnostic(`${error?.message}, after ${Math.round(performance.now() - sentAt)} ms`);
     assert.ok([-32000, -32005].includes(error?.code ?? 0), error?.message);
   }
+  assert.match(await (await eventually(async () => ((await ready()) === 503 ? fetch(new URL("/ready", urlAt(1, 1))) : undefined))).text(), /round trip/);
 });
 
 test("no revoked receipt comes after its reorg was acknowledged, though the gateway hears the log late", { skip }, async (t) => {

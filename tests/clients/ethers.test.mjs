@@ -46,7 +46,7 @@ test("ethers recognises each error", async (t) => {
   await assert.rejects(wallet.sendTransaction({ to, value: parseEther("2"), gasLimit: 21_000 }), { code: "INSUFFICIENT_FUNDS" });
   const early = await wallet.signTransaction(await wallet.populateTransaction({ to, nonce: 5 }));
   const refused = assert.rejects(rpc(2, "eth_sendRawTransaction", early), /nonce too high/);
-  await eventually(() => rpc(2, "eth_getTransactionByHash", keccak256(early)));
+  await eventually(() => rpc(2, "eth_getRawTransactionByHash", keccak256(early)));
   await assert.rejects(wallet.sendTransaction({ to, nonce: 5, value: 1 }), { code: "REPLACEMENT_UNDERPRICED" });
   await refused;
 });

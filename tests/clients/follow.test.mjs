@@ -194,7 +194,7 @@ test("a follower says only what it knows", { skip }, async (t) => {
     const sign = async (/** @type {any} */ request, nonce = 0) => client.signTransaction(/** @type {any} */ ({ ...(await client.prepareTransactionRequest(request)), nonce }));
     const [payment, later] = [await sign({ to: PAYEE, value: 1n }), await sign(call(system, "run", [leg(2, { to: PAYEE })]), 1)];
     const waiting = rpc(1, "eth_sendRawTransactionSync", later);
-    await eventually(() => rpc(1, "eth_getTransactionByHash", keccak256(later)));
+    await eventually(() => rpc(1, "eth_getRawTransactionByHash", keccak256(later)));
     const [{ transactionHash, blockNumber }] = await Promise.all([rpc(1, "eth_sendRawTransactionSync", payment), waiting.catch(() => {})]);
     await holds(BigInt(blockNumber));
     const { result, error } = await own("debug_traceTransaction", transactionHash, TRACER);
@@ -216,7 +216,7 @@ test("a follower says only what it knows", { skip }, async (t) => {
     const { timestamp } = (await own("eth_getBlockByNumber", "finalized", false)).result;
     const age = Date.now() - Number(timestamp) * 1000;
     const { sealedAgoMs, stall, follows } = (await own("flotilla_getStatus")).result;
-    assert.deepEqual([sealedAgoMs >= age, stall.cause, follows], [true, "this follower has not caught up with its gateway", [chainId(1)]]);
+    assert.deepEqual([sealedAgoMs >= age, stall.cause, follows], [true, "this node has not caught up with the network", [chainId(1)]]);
     const ends = [{}, { toBlock: "finalized" }, { fromBlock: "0x0", toBlock: await rpc(1, "eth_blockNumber") }, { fromBlock: "0x0", toBlock: "0x1" }, { fromBlock: "0x0", toBlock: "finalized" }];
     const pages = await Promise.all(ends.map((filter) => own("flotilla_getLogsAfter", filter)));
     assert.deepEqual(pages.map(({ error }) => error?.code), [-32002, -32002, -32002, undefined, undefined]);

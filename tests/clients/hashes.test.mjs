@@ -89,7 +89,7 @@ async function assertOneHashAfter(meanwhile = async () => {}) {
   const { address, sign } = await newUser(1);
   const raw = await sign(1);
   const fill = async () => {
-    for (const gateway of [0, 1]) await eventually(() => read(gateway, "eth_getTransactionByHash", keccak256(raw)));
+    for (const gateway of [0, 1]) await eventually(() => read(gateway, "eth_getRawTransactionByHash", keccak256(raw)));
     await meanwhile();
     const first = await sign(0);
     assert.equal(await answer(0, first), keccak256(first));

@@ -1,22 +1,18 @@
-// Expected failures of Foundry, web3.py, the package, feeds and the status page. Slots last a minute, so blocks stay open.
+// web3.py, the package, feeds and the status page, where each once failed. Slots last a minute, so blocks stay open.
 // @ts-check
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { createWalletClient, fallback, http, pad, toHex } from "viem";
-import { known } from "./known.mjs";
+import { createWalletClient, fallback, http, pad } from "viem";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "3", "--slot-ms", "60000");
 const { createSender } = await import(join(import.meta.dirname, "../../sdk/src/index.mjs"));
 const { call, declaring, leg, system } = await import("./contracts.mjs");
-const { binary } = await import("./foundry.mjs");
-const { FAUCET, GATEWAY, SYSTEM, connect, httpUrl, newUser, rpc, socketUrl } = await import("./support.mjs");
+const { FAUCET, GATEWAY, SYSTEM, connect, newUser, rpc, socketUrl } = await import("./support.mjs");
 const { openSocket } = await import("./socket.mjs");
 const { paused, skip, urlAt } = await import("./tools/operator.mjs");
 const { open, skip: noBrowser } = await import("./tools/status-page.mjs");
@@ -25,8 +21,6 @@ const { open, skip: noBrowser } = await import("./tools/status-page.mjs");
 
 const run = promisify(execFile);
 const PAYEE = pad("0xbee", { size: 20 });
-/** A seal may fall between two steps, and hide the bug once. */
-const TRIES = [1, 2, 3];
 const SENDER = { chainIds: [], gas: 21_000n, expiresInMs: 300_000 };
 
 /** A contract with this code, of up to 32 bytes. @param {number} chain @param {string} code */
@@ -40,65 +34,38 @@ const watched = (url, onSend, options = {}) =>
   http(url, { ...options, onFetchRequest: (_, { body }) => void (`${body}`.includes("eth_sendRawTransaction") && onSend()) });
 
 if (!skip) {
-  const faucetKey = toHex(FAUCET.getHdKey().privateKey ?? assert.fail("the faucet has no key"));
-  const foundryFlags = ["--rpc-url", httpUrl(1), "--private-key", faucetKey];
-
-  known("N1628", "cast send waits for its confirmations", async () => {
-    const { stdout } = await run(binary("cast"), ["send", PAYEE, "--value", "1", "--confirmations", "4", "--json", ...foundryFlags]);
-    const { status, blockNumber } = JSON.parse(stdout);
-    assert.equal(status, "0x1");
-    const confirmations = (await rpc(1, "eth_blockNumber")) - blockNumber + 1;
-    assert.ok(confirmations >= 4, `N1628: it ended with ${confirmations} of 4`);
-  });
-
-  known("N1620", "forge script sees a payment that has a receipt", async (t) => {
-    const cwd = mkdtempSync(join(tmpdir(), "flotilla-forge-"));
-    t.after(() => rmSync(cwd, { recursive: true }));
-    writeFileSync(join(cwd, "foundry.toml"), `[profile.default]\nsolc = ${JSON.stringify(join(import.meta.dirname, "solc.mjs"))}\noffline = true\n`);
-    writeFileSync(join(cwd, "Look.s.sol"), "pragma solidity ^0.8.20; contract Look { function run(address at) external view returns (uint256 held) { return at.balance; } }");
-    for (const nth of TRIES) {
-      const to = toHex(0xb0b000 + nth, { size: 20 });
-      await connect(1, FAUCET).sendTransactionSync({ to, value: 7n });
-      const { stdout } = await run(binary("forge"), ["script", "Look.s.sol", "--sig", "run(address)", to, ...foundryFlags], { cwd });
-      const held = /held: uint256 (\d+)/.exec(stdout)?.[1] ?? assert.fail(stdout);
-      assert.equal(held, "7", `N1620: it sees ${held} of 7 wei`);
-    }
-  });
-
-  known("N1627", "web3.py reads the feed of executed receipts", async () => {
+  test("web3.py reads the feed of executed receipts", async () => {
     const script = `
 import asyncio, sys, web3
 async def first_event():
     async with web3.AsyncWeb3(web3.WebSocketProvider(sys.argv[1])) as client:
-        await client.eth.subscribe("flotilla_executedReceipts", {})
+        await client.eth.subscribe("flotilla_executedReceipts", {"arrays": True})
         await client.provider.make_request("eth_sendRawTransactionSync", [sys.argv[2]])
-        await anext(aiter(client.socket.process_subscriptions()))
+        print((await anext(aiter(client.socket.process_subscriptions())))["result"][0]["status"])
 asyncio.run(first_event())`;
     const args = ["-c", script, socketUrl(1), await (await newUser(1)).sign(0)];
-    await run(join(import.meta.dirname, ".venv/bin/python"), args, { timeout: 120_000 }).catch((error) => {
-      assert.doesNotMatch(error.stderr, /Could not format .* as field 'status'/, "N1627: it takes a receipt for a syncing event");
-      throw error;
-    });
+    assert.equal((await run(join(import.meta.dirname, ".venv/bin/python"), args, { timeout: 120_000 })).stdout, "0x1\n");
   });
 
-  known("N1313", "a feed of receipts takes its filter as Go's client spells it", async (t) => {
+  test("a feed of receipts takes its filter as Go's client spells it", async (t) => {
     const socket = await openSocket(socketUrl(1));
     t.after(socket.close);
     const refusalOf = async (/** @type {string} */ field) => (await socket.ask("eth_subscribe", "transactionReceipts", { [field]: [pad("0x1")] })).error;
     assert.equal(await refusalOf("transactionHashes"), undefined);
-    const refusal = await refusalOf("TransactionHashes");
-    assert.equal(refusal, undefined, `N1313: ${refusal?.message}`);
+    assert.equal(await refusalOf("TransactionHashes"), undefined);
   });
 
-  known("N1337", "a sender's call has the same gas with a new key and with a used one", async () => {
+  test("a sender's call has the same gas with a new key and with a used one", async () => {
     // It logs, which 21,000 gas does not cover.
     const [to, { client }] = [await deployed(1, "5f5fa0"), await newUser(1)];
-    const sender = createSender(client, { ...SENDER, throwOnRevert: false });
+    const newSender = () => createSender(client, { ...SENDER, throwOnRevert: false, firstKey: 5n });
+    const sender = newSender();
     const [first, second] = [await sender.send({ to, value: 1n }), await sender.send({ to, value: 1n })];
-    assert.equal(first.status, second.status, `N1337: first ${first.status}, and then ${second.status}`);
+    const third = await newSender().send({ to, value: 1n });
+    assert.deepEqual([first, second, third].map(({ status }) => status), Array(3).fill("reverted"));
   });
 
-  known("N1521", "a sender's next call does not begin at the gateway that has just hung", async () => {
+  test("a sender's next call does not begin at the gateway that has just hung", async () => {
     const { account, client } = await newUser(1);
     /** @type {string[]} */
     const tried = [];
@@ -110,7 +77,7 @@ asyncio.run(first_event())`;
       await sender.send({ to: PAYEE, value: 1n });
     });
     assert.ok(tried.includes("well"));
-    assert.equal(tried[0], "well", "N1521: it began at the hung one again");
+    assert.equal(tried[0], "well", "it began at the hung one again");
   });
 
   if (!noBrowser) {
@@ -128,6 +95,9 @@ asyncio.run(first_event())`;
       const result = `${await page.getByRole("row", { name: /^chain 2 → 3/ }).getByRole("cell").last().textContent()}`;
       assert.match(result, /^failed/);
       assert.match(result, /invalid opcode/, result);
+      await page.setViewportSize({ width: 360, height: 700 });
+      const cell = await page.getByRole("row", { name: /^chain 2 → 3/ }).getByRole("cell").last().boundingBox();
+      assert.ok(cell && cell.width > 150, `on a phone the reason has ${cell?.width} px`);
     });
   }
 }

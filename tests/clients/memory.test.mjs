@@ -77,12 +77,12 @@ test("a message counts from its header on", { skip }, async (t) => {
 test("a pending transaction is not copied for each call that waits to read it", { skip }, async () => {
   const user = await newUser(1);
   await within(500, async () => {
-    for (const [nth, method] of ["eth_getTransactionByHash", "eth_getRawTransactionByHash"].entries()) {
+    for (const [nth, method] of ["debug_getRawTransaction", "eth_getRawTransactionByHash"].entries()) {
       const raw = await user.sign(5 + nth, { to: FAUCET.address, gas: 6_000_000n, data: `0x${"ab".repeat(120_000)}` });
       assert.equal((await ask(urlAt(1, 1), "eth_sendRawTransactionSync", raw, 100)).error?.code, 4);
       await eventually(async () => (await ask(urlAt(1, 1), method, keccak256(raw))).result);
       const replies = await postAlone(1, calls(6_000, method, [keccak256(raw)]));
-      assert.ok(replies.some((/** @type {any} */ { result }) => result === raw || result?.hash === keccak256(raw)));
+      assert.ok(replies.some((/** @type {any} */ { result }) => result === raw));
     }
   }, 1);
 });

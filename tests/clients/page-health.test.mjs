@@ -61,7 +61,7 @@ test("the status page", { skip: noBrowser || noOperator }, async (t) => {
 
   await t.test("of a follower is stale without its gateway, and gives its true age", async () => {
     await paused("gateway-0", async () => {
-      await follower.health(/^Stale: this follower has not caught up/);
+      await follower.health(/^Stale: this node has not caught up/);
       assert.match(`${await follower.page.locator("#age").textContent()}`, /^Figures from \d\d s ago/);
       assert.equal(await follower.page.locator("main.stale").count(), 1);
     });

@@ -98,6 +98,7 @@ test("each leg has a numbered row, and the one that failed has its reason", { sk
       const result = (/** @type {unknown} */ _, /** @type {number} */ index) =>
         page.getByRole("row", { name: new RegExp(`^chain 1( → 3)?, leg ${index + 1} `) }).getByRole("cell").last().textContent();
       assert.deepEqual(await Promise.all(legs.map(result)), hasTraces ? results : laterResults);
+      if (laterResults !== results) assert.equal(/a follower's page/.test(`${await page.getByRole("status").textContent()}`), !hasTraces);
     }
   }
 });

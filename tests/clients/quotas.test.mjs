@@ -37,7 +37,7 @@ test("one client's batches are cut to its quota, and another is served", { skip 
 
     const raws = await Promise.all(Array.from({ length: 100 }, async (_, nonce) => [await greedy.sign(nonce)]));
     const [{ id }] = await overdraw("eth_sendRawTransaction", raws);
-    assert.equal(await rpc(1, "eth_getTransactionByHash", keccak256(raws[id][0])), null);
+    assert.equal(await rpc(1, "eth_getRawTransactionByHash", keccak256(raws[id][0])), null);
     const resent = await batch("greedy", "eth_sendRawTransactionSync", Array(20).fill([...raws[0], null, { resend: true }]));
     assert.ok(resent.every(({ result }) => result), "a transaction that has executed was refused");
     assert.ok((await batch("modest", "eth_sendRawTransactionSync", [[await modest.sign(1)]]))[0].result);

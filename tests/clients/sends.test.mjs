@@ -49,10 +49,11 @@ test("a transaction that is already known can be looked up at once", { skip }, a
     const { address, sign } = await newUser(1);
     for (let nonce = 0; nonce < 20; nonce++) {
       const raw = await sign(nonce);
-      const calls = [...Array(2).fill(["eth_sendRawTransaction", raw]), ["eth_getTransactionByHash", keccak256(raw)]];
+      const calls = [...Array(2).fill(["eth_sendRawTransaction", raw]), ["eth_getRawTransactionByHash", keccak256(raw)]];
       const body = JSON.stringify(calls.map(([method, param], id) => ({ jsonrpc: "2.0", id, method, params: [param] })));
       const [, copy, found] = await (await fetch(urlAt(gateway, 1), { method: "POST", body })).json();
-      assert.deepEqual([copy.error?.message, found.result?.from], ["already known", address.toLowerCase()]);
+      assert.deepEqual([copy.error?.message, found.result], ["already known", raw]);
+      assert.equal((await ask(urlAt(gateway, 1), "eth_getTransactionByHash", keccak256(raw))).result?.from, address.toLowerCase());
       await receiptOf(gateway, raw);
     }
   }
@@ -237,12 +238,20 @@ async function watchBesideAnotherKey(gateway, key) {
   return outcome;
 }
 
-test("viem does not give a waiting keyed send the receipt of another key's nonce", { skip }, async () => {
-  for (const gateway of [0, 2]) assert.equal(await watchBesideAnotherKey(gateway, 1), "AbortError");
+test("viem does not give a waiting send the receipt of another key's nonce", { skip }, async () => {
+  for (const [gateway, key] of [[0, 1], [2, 1], [0, 0]]) assert.equal(await watchBesideAnotherKey(gateway, key), "AbortError");
 });
 
-known("N1690", "viem does not give a waiting send with no key the receipt of a key's nonce", async () => {
-  await eventually(async () => (await watchBesideAnotherKey(0, 0)) === "a receipt").then(() => assert.fail("N1690: it does"));
+test("only the lookup of a keyed transaction fails while it awaits its redo", { skip }, async () => {
+  const { sign } = await nextUser();
+  const raws = [await sign(0), await sign(0, keyed(1))];
+  const [{ blockNumber }, last] = [await receiptOf(0, raws[0]), await receiptOf(0, raws[1])];
+  await reached("latest", last.blockNumber);
+  const replies = await paused("builder", async () => {
+    await abandon(blockNumber);
+    return Promise.all(raws.map((raw) => ask(urlAt(2, 1), "eth_getTransactionByHash", keccak256(raw))));
+  });
+  assert.deepEqual(replies.map(({ result, error }) => error?.code ?? result), [null, -32002]);
 });
 
 test("ethers does not take another key's nonce for the replacement of a payment that awaits its redo", { skip }, async () => {

@@ -100,7 +100,7 @@ test("behind a gap, a send is pending, and then gets code 6 with the expected no
   const raws = [await sign(3), await sign(4)];
   const states = () => Promise.all(raws.map(async (raw) => (await rpc(1, "flotilla_getTransactionStatus", keccak256(raw))).state));
   const errors = Promise.all([failure(1, "eth_sendRawTransaction", raws[0]), failure(1, "eth_sendRawTransactionSync", raws[1])]);
-  for (const raw of raws) assert.equal((await eventually(() => rpc(1, "eth_getTransactionByHash", keccak256(raw)))).blockNumber, null);
+  for (const raw of raws) assert.equal(await eventually(() => rpc(1, "eth_getRawTransactionByHash", keccak256(raw))), raw);
   assert.deepEqual(await states(), ["pending", "pending"]);
   assert.equal(await rpc(1, "eth_getTransactionCount", address, "pending"), "0x0");
   const copies = await Promise.all(raws.map((raw) => failure(1, "eth_sendRawTransaction", raw)));

@@ -7,9 +7,13 @@ use crate::{
     render::{self, Json},
 };
 use alloy_primitives::{Bytes, hex};
+use alloy_rpc_types_eth::ValueOrArray;
 use flotilla_protocol::Chain;
-use serde::{Deserialize, Deserializer};
-use serde_json::value::RawValue;
+use serde::{
+    Deserialize, Deserializer,
+    de::{DeserializeOwned, Error as _},
+};
+use serde_json::{Value, from_value, value::RawValue};
 use std::borrow::Cow;
 
 /// No method takes more.
@@ -232,9 +236,33 @@ impl<'a> Params<'a> {
     }
 }
 
+/// A filter's field. Its error says which item is wrong and why, which [`ValueOrArray`]'s own does not.
+pub fn one_or_many<'de, T: DeserializeOwned, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<ValueOrArray<T>>, D::Error> {
+    let item = |(nth, item)| {
+        from_value(item).map_err(|cause| D::Error::custom(format!("item {nth} of a list: {cause}")))
+    };
+    Ok(Some(match Value::deserialize(deserializer)? {
+        Value::Null => return Ok(None),
+        Value::Array(items) => {
+            ValueOrArray::Array(items.into_iter().enumerate().map(item).collect::<Result<_, _>>()?)
+        }
+        one => ValueOrArray::Value(from_value(one).map_err(D::Error::custom)?),
+    }))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_filters_wrong_item_is_named() {
+        let good = alloy_primitives::Address::ZERO.to_string();
+        let read =
+            one_or_many::<alloy_primitives::Address, _>(serde_json::json!([good, format!("{good}\r")]));
+        assert!(read.unwrap_err().to_string().starts_with("item 1 of a list: "));
+    }
 
     #[test]
     fn envelopes_get_the_codes_of_the_specification() {

@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { promisify } from "node:util";
 import { binary } from "../foundry.mjs";
-import { calldata, eventually, httpUrl, newUser, rpc } from "../support.mjs";
+import { calldata, httpUrl, newUser, rpc } from "../support.mjs";
 
 /** Deploys with CREATE and CREATE2. @param {import("node:test").TestContext} t @param {string[]} options */
 export async function runScript(t, ...options) {
@@ -16,9 +16,7 @@ export async function runScript(t, ...options) {
   cpSync(join(import.meta.dirname, "../contracts"), join(project, "src"), { recursive: true });
   const solc = JSON.stringify(join(import.meta.dirname, "../solc.mjs"));
   writeFileSync(join(project, "foundry.toml"), `[profile.default]\nsolc = ${solc}\noffline = true\n`);
-  const { key, address } = await newUser(3);
-  // Forge simulates on the newest sealed block.
-  await eventually(async () => (await rpc(3, "eth_getBalance", address, await rpc(3, "eth_blockNumber"))) !== "0x0");
+  const { key } = await newUser(3);
 
   const script = ["script", "src/Deploy.s.sol", "--sig", "run(bytes32)", key, "--rpc-url", httpUrl(3), ...options, "--private-key", key, "--broadcast"];
   const { stdout: output } = await promisify(execFile)(binary("forge"), script, { cwd: project });

@@ -96,10 +96,10 @@ fn a_pending_nonce_counts_a_sync_send_that_timed_out() {
         nodes.iter().for_each(Node::suspend);
         call("eth_sendRawTransactionSync", json!([signed.raw, 100]));
         let counted = call("eth_getTransactionCount", json!([dev_accounts()[user].address, "pending"]));
-        let held = call("eth_getTransactionByHash", json!([signed.hash]));
+        let held = call("flotilla_getTransactionStatus", json!([signed.hash]));
         nodes.iter().for_each(Node::resume);
         until("it has a receipt", || cluster.gateway(gateway).offer(&signed));
-        held.filter(|held| !held.is_null() && held["blockNumber"].is_null()).map(|_| {
+        held.filter(|held| held["state"] == "pending").map(|_| {
             assert_eq!(counted, Some(json!(format!("{:#x}", nonce + 1))), "gateway {gateway}, {role}")
         })
     };
@@ -270,7 +270,7 @@ fn a_refusal_is_definite_after_a_takeover_also_for_a_copy_that_found_the_transac
     let codes = std::thread::scope(|scope| {
         let first = scope.spawn(code);
         until("it is pending", || {
-            let known = gateway.call(SWAP_ON, "eth_getTransactionByHash", json!([signed.hash]));
+            let known = gateway.call(SWAP_ON, "eth_getRawTransactionByHash", json!([signed.hash]));
             (!known.is_null()).then_some(())
         });
         let second = scope.spawn(code);

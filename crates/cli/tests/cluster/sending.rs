@@ -104,7 +104,7 @@ fn it_adds_what_it_holds_to_a_full_gateways_answers() {
     let (gateway, early, sender) = (cluster.gateway(2), payment(0, 1, 1, 1), dev_accounts()[0].address);
     assert_eq!(gateway.offer(&early), None);
     gateway.reaches("pending", &early);
-    assert_eq!(gateway.call(SWAP_ON, "eth_getTransactionByHash", json!([early.hash]))["nonce"], "0x1");
+    assert_eq!(gateway.call(SWAP_ON, "eth_getRawTransactionByHash", json!([early.hash])), json!(early.raw));
     assert_eq!(gateway.call(SWAP_ON, "eth_getTransactionCount", json!([sender, "pending"])), "0x0");
 
     cluster.gateway(1).send(&payment(0, 0, 1, 1));

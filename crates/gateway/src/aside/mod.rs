@@ -7,7 +7,7 @@ mod rule;
 
 pub use meter::Sign;
 
-use flotilla_net::{Node, Router, health::shared_interval};
+use flotilla_net::{CallError, Node, Router, health::shared_interval};
 use flotilla_protocol::{
     Rules,
     cluster::{NodeSpec, Role},
@@ -92,7 +92,12 @@ impl Aside {
     }
 
     async fn ask(&self, spec: &NodeSpec) -> Option<(String, Option<Report>)> {
-        Some((spec.name.clone(), self.node.net.peer(spec).call(&GetReport, CALL_TIMEOUT).await.ok()?))
+        let report = match self.node.net.peer(spec).call(&GetReport, CALL_TIMEOUT).await {
+            // It takes no connection, so it serves nobody.
+            Err(CallError::NotSent(_)) => None,
+            answer => answer.ok()?,
+        };
+        Some((spec.name.clone(), report))
     }
 
     fn decide(&self, specs: &[NodeSpec], answer_of: impl Fn(&str) -> Option<Report>) {
@@ -118,5 +123,18 @@ impl Aside {
             _ => {}
         }
         metrics::gauge!("flotilla_gateway_aside").set(u8::from(is_aside));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use flotilla_net::testing::{TestCluster, specs};
+
+    #[tokio::test]
+    async fn a_gateway_that_takes_no_connection_counts_as_unready_at_once() {
+        let test = TestCluster::new(Default::default(), specs(Role::Gateway, 2));
+        let heard = Aside::new(test.node("gateway-0")).ask(&test.cluster.nodes[1]).await;
+        assert_eq!(heard, Some(("gateway-1".into(), None)));
     }
 }

@@ -1,6 +1,6 @@
 //! The nonces and keys that an unfinished redo may change. Most redos are never asked, so each chain's are read on demand.
 
-use alloy_primitives::{Address, Bytes, TxHash};
+use alloy_primitives::{Address, Bytes, TxHash, keccak256};
 use flotilla_protocol::{
     Chain, ChainIds, EncodedPart, Key, KeyStart, MAX_CHAINS, Redo, RedoSource, Sender, Transaction, Value,
     authorities,
@@ -21,6 +21,8 @@ pub struct OwedNonces {
     read: [OnceLock<HashMap<Address, u64>>; MAX_CHAINS as usize],
     /// The same for nonce keys.
     keyed: [OnceLock<HashMap<Sender, u64>>; MAX_CHAINS as usize],
+    /// The transactions that have those.
+    keyed_hashes: [OnceLock<HashSet<TxHash>>; MAX_CHAINS as usize],
     /// Hashes of the keys that the abandoned frames wrote, by chain index.
     written: [OnceLock<HashSet<u64>>; MAX_CHAINS as usize],
     hasher: RandomState,
@@ -38,6 +40,7 @@ impl OwedNonces {
             competing: redo.sources.iter().filter_map(raw).collect(),
             read: [const { OnceLock::new() }; _],
             keyed: [const { OnceLock::new() }; _],
+            keyed_hashes: [const { OnceLock::new() }; _],
             written: [const { OnceLock::new() }; _],
             hasher: RandomState::default(),
         }
@@ -52,6 +55,14 @@ impl OwedNonces {
         // Otherwise a new key starts wherever the redo leaves the account's own nonce.
         let counts_alone = sender.is_keyed() && start == KeyStart::Zero;
         (if counts_alone { of_key() } else { of_signer() }) >= Some(&nonce)
+    }
+
+    /// Whether an abandoned transaction of this home names a nonce key.
+    pub fn is_keyed(&self, home: Chain, hash: &TxHash) -> bool {
+        let keyed = || self.abandoned(home).filter(|it| it.sender().is_keyed());
+        self.keyed_hashes[home.index()]
+            .get_or_init(|| keyed().map(|it| keccak256(it.raw)).collect())
+            .contains(hash)
     }
 
     pub fn wrote(&self, chain: Chain, key: &Key) -> bool {
@@ -86,12 +97,15 @@ impl OwedNonces {
     }
 
     fn read_keyed(&self, chain: Chain) -> HashMap<Sender, u64> {
-        let parts = self.parts.iter().filter(|(on, _)| *on == chain);
-        let entries = parts.flat_map(|(_, part)| part.decode_signed()).flat_map(|it| it.transactions);
-        let abandoned = entries
-            .flat_map(|it| Transaction::with_signer_and_hash(it.raw, it.signer, TxHash::ZERO, self.ids));
-        let nonces = abandoned.chain(self.competing(chain)).map(|it| (it.sender(), it.nonce()));
+        let nonces = self.abandoned(chain).chain(self.competing(chain)).map(|it| (it.sender(), it.nonce()));
         highest(nonces.filter(|(sender, _)| sender.is_keyed()))
+    }
+
+    /// Their hashes are left zero.
+    fn abandoned(&self, chain: Chain) -> impl Iterator<Item = Transaction> {
+        let parts = self.parts.iter().filter(move |(on, _)| *on == chain);
+        let entries = parts.flat_map(|(_, part)| part.decode_signed()).flat_map(|it| it.transactions);
+        entries.flat_map(|it| Transaction::with_signer_and_hash(it.raw, it.signer, TxHash::ZERO, self.ids))
     }
 
     fn competing(&self, chain: Chain) -> impl Iterator<Item = Transaction> {

@@ -136,9 +136,18 @@ impl Api {
     }
 
     /// After a `null`, ethers takes any transaction with the same sender and nonce for a replacement, whatever its key.
+    /// For one with no key it stops sooner, at the account's nonce, which waits for the redo. viem gives up on errors.
     async fn executed(&self, chain: Chain, hash: TxHash) -> Result<Option<Placed>, RpcError> {
         self.mirror.catch_up().await?;
-        self.mirror.unless_owed(chain, hash, Ledger::awaits_redo).await
+        match self.mirror.unless_owed(chain, hash, Ledger::awaits_redo).await {
+            Err(RpcError::TransactionOwed) => {
+                // If the redo has just ended, the read starts again.
+                let owed = self.mirror.ledger()?.owed_nonces().ok_or(RpcError::TransactionOwed)?;
+                let is_keyed = self.workers.run(move || Ok(owed.is_keyed(chain, &hash))).await?;
+                if is_keyed { Err(RpcError::TransactionOwed) } else { Ok(None) }
+            }
+            found => found,
+        }
     }
 
     /// Waiting for the redo takes no turn among the reads. `None` leaves the answer to [`Self::receipt`].

@@ -11,6 +11,7 @@ mod fanout;
 mod feed;
 mod fill;
 mod filters;
+mod foundry;
 mod log_pages;
 mod log_summary;
 mod logs;
@@ -38,6 +39,7 @@ mod verdict;
 mod watch;
 
 pub use evidence::GenesisFiles;
+pub use foundry::is_foundry;
 pub use send_batches::{Answered, SendBatches};
 pub use subscriptions::Subscriptions;
 
@@ -92,6 +94,7 @@ pub struct Api {
     filters: filters::Filters,
     polls: polls::Polls,
     silent: silent::Silent,
+    unasked: foundry::Unasked,
     rendered: Arc<blocks::Rendered>,
     part_logs: Arc<log_pages::PartLogs>,
     part_receipts: Arc<receipt_feeds::PartReceipts>,
@@ -117,6 +120,7 @@ pub struct Client {
     /// Its replies pile up unwritten, so it is given no more receipts to wait for.
     is_backlogged: AtomicBool,
     has_sent: AtomicBool,
+    pub is_foundry: bool,
 }
 
 /// Whether the transport may stop polling a call while its client does not read.
@@ -166,6 +170,7 @@ impl Client {
             relayed_polls: polls::Relayed::default(),
             is_backlogged: AtomicBool::new(false),
             has_sent: AtomicBool::new(false),
+            is_foundry: false,
         }
     }
 
@@ -213,6 +218,13 @@ impl Client {
             Origin::Client(..) => self.chain,
             Origin::Gateway => call.chain.filter(|chain| api.has_chain(*chain)),
         };
+        // A follower has no open block.
+        let foundrys_chain = chain.filter(|_| self.is_foundry && api.sender.is_some());
+        if let Some(chain) = foundrys_chain
+            && let Some(reply) = Box::pin(self.before_foundry(chain, method, raw_params, polling)).await
+        {
+            return reply.inspect_err(|error| api.count_errors(error, 1));
+        }
         // The commonest calls are polled in place. The rest are boxed, to keep this future small.
         let reply = match (method, &self.subscriptions) {
             _ if api.sender.is_none() && (Self::is_send(call) || method == "eth_fillTransaction") => {
@@ -275,6 +287,9 @@ impl Client {
             }
             _ => self.read(chain, method, raw_params, polling).await,
         };
+        if let (Some(_), Ok(result)) = (foundrys_chain, &reply) {
+            self.after_foundry(method, result);
+        }
         reply.inspect_err(|error| api.count_errors(error, 1))
     }
 }
@@ -314,6 +329,7 @@ impl Api {
             filters: filters::Filters::default(),
             polls: polls::Polls::default(),
             silent: silent::Silent::default(),
+            unasked: foundry::Unasked::default(),
             rendered: Arc::new(sized_cache(RENDERED_BYTES)),
             fanouts: [Reach::Sealed, Reach::Executed]
                 .map(|reach| fanout::Fanout::new(reach, part_logs.clone())),

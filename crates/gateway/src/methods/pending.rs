@@ -4,19 +4,18 @@ use super::{
     Api,
     next_nonce::{self, next_nonce_of},
 };
-use crate::{
-    message::Params,
-    render::{self, Json},
-};
+use crate::{message::Params, render::Json};
 use alloy_primitives::{Bytes, TxHash, U64};
-use flotilla_protocol::{Chain, ChainIds, Transaction};
+use flotilla_protocol::{Chain, ChainIds};
 use serde_json::{Value, json};
 
 pub(super) enum Amendment {
     /// The nonces of one sender's pending transactions, in order. They count as far as they run unbroken.
     Nonces(Vec<u64>),
-    /// A pending transaction's shared bytes. It is rendered last, since its calls may wait in thousands.
-    Transaction(Bytes),
+    /// A pending transaction's shared bytes. They are rendered last, since its calls may wait in thousands.
+    ///
+    /// `eth_getTransactionByHash` shows none. viem would take any transaction with that sender and nonce for its
+    /// replacement, whatever their nonce keys.
     Raw(Bytes),
     Pending(Chain),
 }
@@ -37,7 +36,6 @@ impl Api {
             next_nonce::OWN | next_nonce::KEYED => {
                 Some(Amendment::Nonces(sender.pending_nonces(next_nonce_of(chain?, method, &params()?)?)))
             }
-            "eth_getTransactionByHash" => pending().map(Amendment::Transaction),
             "eth_getRawTransactionByHash" | "debug_getRawTransaction" => pending().map(Amendment::Raw),
             "flotilla_getTransactionStatus" => sender.home_of(&hash()?).map(Amendment::Pending),
             _ => None,
@@ -75,12 +73,7 @@ impl Amendment {
                 let next = |next: u64, nonce| next.saturating_add((nonce == next).into());
                 Json::quantity(nonces.into_iter().fold(used.to(), next))
             }),
-            Self::Transaction(..) | Self::Raw(_) if !result.is_null() => result,
-            // viem takes any transaction with a pending one's sender and nonce for its replacement, whatever their keys.
-            Self::Transaction(raw) => Transaction::recover(raw, ids)
-                .ok()
-                .filter(|pending| !pending.sender().is_keyed())
-                .map_or(result, |pending| render::signed_transaction(pending.envelope, pending.signer)),
+            Self::Raw(_) if !result.is_null() => result,
             Self::Raw(raw) => Json::of(&raw),
             Self::Pending(home) => {
                 let mut status = value(&result);

@@ -19,7 +19,7 @@ use crate::{
 };
 use alloy_primitives::{Bytes, keccak256};
 use flotilla_protocol::Chain;
-use futures::FutureExt;
+use futures::{FutureExt, future::join};
 use serde_json::value::RawValue;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -171,6 +171,10 @@ impl Client {
         {
             return reply;
         }
+        // Most redos end within this wait, which costs no search.
+        if method.ends_with("TransactionByHash") && self.api.settled_branch().is_none() {
+            Box::pin(self.api.revised_entry(url, params)).await;
+        }
         if method != "eth_getTransactionReceipt" {
             return self.read_unless_full(url, method, params, polling).await;
         }
@@ -239,10 +243,12 @@ impl Client {
                         .await
                         .or(Err(RpcError::Unsealed(slot)))??;
                 }
-                Err(RpcError::NonceOwed | RpcError::StateOwed | RpcError::TransactionOwed)
-                    if asked_at.elapsed() < REDO_WAIT =>
-                {
+                Err(RpcError::NonceOwed | RpcError::StateOwed) if asked_at.elapsed() < REDO_WAIT => {
                     sleep(REDO_CHECK).await
+                }
+                // With the wait before and this last one, that makes as long.
+                Err(RpcError::TransactionOwed) if asked_at.elapsed() < REDO_WAIT - 2 * limits::REDO_WAIT => {
+                    join(sleep(REDO_CHECK), Box::pin(self.api.revised_entry(url, params))).await;
                 }
                 Err(RpcError::SlowClient) => {}
                 reply => return reply,

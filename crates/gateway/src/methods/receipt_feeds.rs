@@ -9,10 +9,11 @@ use crate::{
     error::RpcError,
     ledger::{BlockPart, Offset, Reach, Step},
     limits,
+    message::one_or_many,
     render::{self, Json},
 };
 use alloy_primitives::{Address, B256, TxHash};
-use alloy_rpc_types_eth::{BlockNumberOrTag, FilterSet, ValueOrArray};
+use alloy_rpc_types_eth::{BlockNumberOrTag, FilterSet};
 use flotilla_protocol::Chain;
 use flotilla_view::SizedCache;
 use serde::{Deserialize, Deserializer, de::DeserializeOwned};
@@ -37,7 +38,8 @@ impl Ranked for Listed {
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "camelCase", deny_unknown_fields)]
 pub struct SealedFilter {
-    #[serde(deserialize_with = "any_of")]
+    /// Go's client gives it a capital.
+    #[serde(alias = "TransactionHashes", deserialize_with = "any_of")]
     transaction_hashes: FilterSet<TxHash>,
 }
 
@@ -49,6 +51,8 @@ pub struct ExecutedFilter {
     #[serde(deserialize_with = "any_of")]
     to: FilterSet<Address>,
     pub from_block: Option<BlockNumberOrTag>,
+    /// web3.py takes a lone receipt for geth's `syncing` event, because it has a `status`.
+    arrays: bool,
 }
 
 /// One value or a list. `null` and an empty list match everything.
@@ -57,7 +61,7 @@ where
     T: DeserializeOwned + Eq + Hash,
     D: Deserializer<'de>,
 {
-    Ok(Option::<ValueOrArray<T>>::deserialize(deserializer)?.map(FilterSet::from).unwrap_or_default())
+    Ok(one_or_many::<T, D>(deserializer)?.map(FilterSet::from).unwrap_or_default())
 }
 
 pub enum ReceiptFilter {
@@ -129,7 +133,9 @@ impl ReceiptFilter {
             }
             Ok(!items.is_full())
         })?;
-        if is_sealed && !items.list.is_empty() {
+        if matches!(self, Self::Sealed(_) | Self::Executed(ExecutedFilter { arrays: true, .. }))
+            && !items.list.is_empty()
+        {
             items.list = vec![Json::array(std::mem::take(&mut items.list))];
         }
         Ok((items, rest))

@@ -6,7 +6,7 @@ use crate::{error::RpcError, history::Freshness, limits::HISTORY_LAG};
 use alloy_eips::BlockNumberOrTag;
 use std::time::Instant;
 
-pub(super) const STALE: &str = "this follower has not caught up with its gateway";
+pub(super) const STALE: &str = "this node has not caught up with the network";
 
 /// What an answer claims.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

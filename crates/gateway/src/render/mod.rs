@@ -12,7 +12,7 @@ pub use block::{Contents, block};
 pub use receipt::{
     dropped, enclosed_receipt, executed_log, executed_receipt, log, receipt, receipt_bytes, revised,
 };
-pub use transaction::{placed_transaction, signed_transaction};
+pub use transaction::placed_transaction;
 
 use alloy_primitives::{FixedBytes, hex};
 use serde::Serialize;

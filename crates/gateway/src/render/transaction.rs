@@ -1,18 +1,11 @@
 //! Transaction objects.
 
-use super::Json;
 use crate::block::Placed;
 use alloy_consensus::{Signed, TxEip1559, TxEnvelope, transaction::Recovered};
 use alloy_primitives::{Address, Signature, U64, U256};
 use alloy_rpc_types_eth::Transaction;
 use flotilla_protocol::SYSTEM_ADDRESS;
 use serde_json::{Value, json};
-
-/// A transaction that is in no block yet.
-pub fn signed_transaction(envelope: TxEnvelope, signer: Address) -> Json {
-    let price = alloy_consensus::Transaction::max_fee_per_gas(&envelope);
-    Json::of(&Transaction { effective_gas_price: Some(price), ..unplaced(envelope, signer) })
-}
 
 /// Away from home, a transaction shows as an unsigned call from the system contract, so that no wallet takes it
 /// for a use of the signer's nonce on this chain.

@@ -25,7 +25,7 @@ use crate::{
     error::RpcError,
     limits,
     message::{Message, rejection, reply},
-    methods::{Api, Client, Origin, Polling, is_batch, may_send},
+    methods::{Api, Client, Origin, Polling, is_batch, is_foundry, may_send},
     upstream::{Links, tunnels},
 };
 use axum::{
@@ -34,7 +34,7 @@ use axum::{
     extract::{Path, Request, State},
     http::{
         HeaderMap, HeaderValue, StatusCode,
-        header::{ACCEPT_ENCODING, CONNECTION, CONTENT_LENGTH, CONTENT_TYPE},
+        header::{ACCEPT_ENCODING, CONNECTION, CONTENT_LENGTH, CONTENT_TYPE, USER_AGENT},
     },
     response::{Html, IntoResponse, Response},
     routing::{get, post},
@@ -160,6 +160,7 @@ async fn over_http(
 ) -> Response {
     let accepts_encodings = headers.contains_key(ACCEPT_ENCODING);
     let payer = api.quotas.payer(&headers, connection.id().address);
+    let is_foundry = headers.get(USER_AGENT).is_some_and(|agent| is_foundry(agent.as_bytes()));
     drop(headers);
     let body = timeout(limits::BODY_WAIT, receive(body, &connection)).await;
     let body = match body.unwrap_or(Err(StatusCode::REQUEST_TIMEOUT)) {
@@ -173,7 +174,8 @@ async fn over_http(
     connection.begin_request();
     let _request = connection.charge(body.capacity());
     let runtimes = is_batch_of_many_reads(&body).then(|| api.workers.runtimes.clone());
-    let client = Client::new(api, connection, Origin::Client(links, tcp.clone(), payer), chain, None);
+    let mut client = Client::new(api, connection, Origin::Client(links, tcp.clone(), payer), chain, None);
+    client.is_foundry = is_foundry;
     let response = respond(client, tcp, body, accepts_encodings);
     match runtimes {
         Some(runtimes) => {

@@ -22,6 +22,7 @@ mod lag;
 mod outcome;
 mod pending;
 mod recover;
+mod round_trip;
 mod screen;
 mod steady;
 mod surge;
@@ -74,7 +75,7 @@ const SIGNERS_CHECK: Duration = Duration::from_millis(2);
 
 pub struct Sender {
     node: Node,
-    conditions: [Condition; 3],
+    conditions: [Condition; 4],
     mirror: Arc<Mirror>,
     /// Only a gateway that only sends has this.
     pub upstream: Option<Arc<Upstream>>,
@@ -107,6 +108,8 @@ pub struct Sender {
     silent_sweeps: AtomicU32,
     /// Whether the gateway has long had neither events nor proof that there are none.
     is_cut_off: watch::Sender<bool>,
+    /// The builder refuses a send that is older than this when it comes, unless a fault is near.
+    deadline: Duration,
     /// The longest wait for a receipt in each of the last few sweeps.
     waits: Mutex<[Duration; 4]>,
 }
@@ -139,7 +142,7 @@ impl Sender {
             followed: LogClient::of(&node),
             unconfirmed: Unconfirmed::default(),
             aside: Aside::new(node.clone()).into(),
-            conditions: node.ready.require(["log", "lag", "builder"]),
+            conditions: node.ready.require(["log", "lag", "builder", "link"]),
             node,
             mirror,
             pending: Pending::new(tuning).into(),
@@ -153,6 +156,7 @@ impl Sender {
             steady: Steady::since(Instant::now()),
             silent_sweeps: AtomicU32::new(0),
             is_cut_off: watch::Sender::new(false),
+            deadline: tuning.calm.deadline,
             waits: Mutex::default(),
         }
     }
@@ -162,6 +166,8 @@ impl Sender {
         tasks.spawn(self.clone().forward());
         tasks.spawn(self.clone().watch_lag());
         tasks.spawn(self.clone().confirm());
+        let this = self.clone();
+        tasks.spawn(async move { this.watch_round_trip(&this.conditions[3]).await });
         let this = self.clone();
         tasks.spawn(async move { this.screen.run(|batch| this.clone().screen_batch(batch)).await });
         if let Some(upstream) = self.upstream.clone() {
@@ -295,7 +301,7 @@ impl Sender {
     }
 
     fn tell_readiness(&self) {
-        let [log, lag, builder] = &self.conditions;
+        let [log, lag, builder, _] = &self.conditions;
         log.check(
             self.silence() < limits::LOG_SILENCE && self.mirror.ledger().is_ok(),
             "it is not following the log",

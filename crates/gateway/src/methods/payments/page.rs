@@ -23,8 +23,11 @@ pub type Scope = (RecordHash, ChainSet);
 pub struct Filter {
     pub from_block: Option<BlockNumberOrTag>,
     pub to_block: Option<BlockNumberOrTag>,
+    #[serde(default, deserialize_with = "crate::message::one_or_many")]
     from: Option<ValueOrArray<Address>>,
+    #[serde(default, deserialize_with = "crate::message::one_or_many")]
     to: Option<ValueOrArray<Address>>,
+    #[serde(default, deserialize_with = "crate::message::one_or_many")]
     token: Option<ValueOrArray<Asset>>,
 }
 
