@@ -20,6 +20,11 @@ pub fn weight(line: LineId) -> f64 {
     f64::from(parts(line) - 1).recip()
 }
 
+/// The same, whatever the line's own wait. A storm's calls may be slow of their own making.
+pub fn sure_weight(line: LineId) -> f64 {
+    if line == LineId::Priority || is_family(line) { weight(line) } else { 0.0 }
+}
+
 pub fn is_family(line: LineId) -> bool {
     matches!(line, LineId::Own(lane) if lane == lane.family())
 }

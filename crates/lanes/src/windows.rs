@@ -7,7 +7,12 @@
 //! free only once a transaction has its answer, and the reports move the limit to where the queue's wait is the target. It
 //! moves relative to what is in flight, so work that waits for an early nonce or a distant log cancels out.
 
-use crate::{Tuning, flight::Flight, lines::choose_line, share::weight};
+use crate::{
+    Tuning,
+    flight::Flight,
+    lines::choose_line,
+    share::{sure_weight, weight},
+};
 use flotilla_protocol::{
     Overload,
     rpc::builder::{Backlog, Lane, LineId},
@@ -117,6 +122,11 @@ impl Windows {
     pub fn line_with_room(&mut self, lane: Lane, now: Instant) -> Result<LineId, Overload> {
         let is_open = |line| self.windows.get(&line).is_some_and(|window: &Window| !window.is_retired);
         let line = choose_line(lane, self.overflow.binary_search(&lane).is_ok(), is_open);
+        // Those that wait in one queue are served in the ratio of their numbers. So while the common line is held to the
+        // bottleneck's rate, this many are the line's share of that, however long they wait.
+        let common = &self.windows[&LineId::Common];
+        let share =
+            if common.flight.is_refusing() { sure_weight(line) * common.in_flight as f64 } else { 0.0 };
         let window = self.windows.entry(line).or_default();
         if let Some(limit) = &mut window.limit
             && (limit.is_shut || window.in_flight as f64 >= limit.places)
@@ -131,7 +141,11 @@ impl Windows {
             limit.places += (idle_for.div_duration_f64(self.tuning.response).exp2() - 1.0) / 8.0;
             return Err(limit.reason);
         }
-        if window.flight.refuses(now) { Err(self.reason) } else { Ok(line) }
+        if window.in_flight as f64 >= share && window.flight.refuses(now) {
+            Err(self.reason)
+        } else {
+            Ok(line)
+        }
     }
 
     /// Frees the place of a transaction that has its answer. A refused one has no `served_at`.

@@ -196,10 +196,28 @@ fn priority_calls_get_more_of_a_bottleneck_than_a_family_and_that_more_than_a_st
 }
 
 #[test]
-#[should_panic(expected = "N1074:")]
-fn known_n1074_priority_calls_that_need_under_half_of_a_bottleneck_are_all_served_in_a_surge() {
-    let share = share_in_a_surge(2.0, Lane::PRIORITY, LineId::Priority);
-    assert!(share > 0.399, "N1074: they need 0.4 of the capacity, and get {share}");
+fn a_line_that_needs_under_its_share_of_a_bottleneck_is_served_in_full_and_any_other_gets_that_share() {
+    let (priority, family) = ((Lane::PRIORITY, LineId::Priority), (Lane(7), LineId::Own(Lane(7))));
+    for (times, (lane, line), least, most) in [
+        (2.0, priority, 0.399, 0.401),
+        (5.0, priority, 0.49, 0.6),
+        (1.5, family, 0.299, 0.301),
+        (5.0, family, 0.33, 0.45),
+    ] {
+        let share = share_in_a_surge(times, lane, line);
+        assert!((least..most).contains(&share), "{line:?} gets {share} at {times} times the capacity");
+    }
+}
+
+#[test]
+#[should_panic(expected = "V7:")]
+fn known_v7_a_path_that_turns_slow_in_an_overload_still_carries_the_capacity() {
+    let mut network = Network::new();
+    network.run(spell(2.0, 150_000.0, 50_000.0));
+    let slow = |seconds| Spell { path_ms: 400, ..spell(seconds, 150_000.0, 50_000.0) };
+    network.run(slow(10.0));
+    let rate = network.run(slow(4.0)).rate(slow(4.0));
+    assert!(rate > 40_000.0, "V7: it carries {rate}");
 }
 
 #[test]
