@@ -322,6 +322,14 @@ impl Engine {
         }
     }
 
+    /// In the next call these need not wait for the keys that a long transaction has [reserved](Self::reserving), though
+    /// that may cost it its run.
+    pub fn prefer(&mut self, transactions: Vec<TxHash>) {
+        if let Kind::Parallel(parallel) = &mut self.kind {
+            parallel.preferred = transactions.into_iter().collect();
+        }
+    }
+
     /// For a while, has this transaction's target report missing keys only from the true state. That suits a contract whose calls
     /// steer each other's keys, since a guess on stale state would report keys that are not needed.
     pub fn stop_guessing(&mut self, transaction: &Transaction) {

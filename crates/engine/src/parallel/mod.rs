@@ -68,6 +68,8 @@ pub struct Parallel {
     pub long: LongWork,
     /// See [`crate::Engine::allow`].
     pub allowed: LongRuns,
+    /// See [`crate::Engine::prefer`].
+    pub preferred: foldhash::HashSet<TxHash>,
 }
 
 /// What was aside when this thread last committed. See [`crate::Engine`] for each.
@@ -91,6 +93,7 @@ impl Parallel {
             machine: calls.machine(),
             long: LongWork::default(),
             allowed: LongRuns::default(),
+            preferred: Default::default(),
         }
     }
 
@@ -111,6 +114,7 @@ impl Parallel {
         let (shared, roll) = (&*self.shared, Roll::new(limits, plain.clock));
         let (mut serial, mut memory) = (shared.serial.lock(), shared.memory.lock());
         let aside = serial.start_call(&mut memory, (plain, whole), limits, transactions.len());
+        serial.aside.reservation.preferred = std::mem::take(&mut self.preferred);
         memory.guide.publish(plain.env, state);
         let (advice, lines) = (memory.advice(shared.options), std::mem::take(&mut memory.lines));
         drop(memory);
@@ -180,6 +184,7 @@ impl Parallel {
         let limits = turn.begin()?;
         let (mut serial, roll) = (shared.serial.lock(), Roll::new(limits, plain.clock));
         let aside = serial.start_call(&mut shared.memory.lock(), (plain, state), limits, transactions.len());
+        serial.aside.reservation.preferred = std::mem::take(&mut self.preferred);
         let last = shared.turns.load(Acquire);
         if last > since && !is_planted(Bug::SkippedRefresh) {
             let may_be_stale = |mark| serial.recent.may_have(mark, (since, last));

@@ -144,6 +144,36 @@ fn a_long_transaction_on_busy_state_reserves_it_and_never_takes_the_committer() 
 }
 
 #[test]
+fn a_preferred_transaction_waits_for_no_reservation() {
+    let duel = &mut duel();
+    duel.install(HOME, OTHER, &asm().ops(&[PUSH0; 5]).address(GRINDER).push(30_000).ops(&[CALL]).0, 0);
+    let (long, mut reserved) = (send(duel, 0, GRINDER, TX_GAS_CAP), 0);
+    for _ in 0..4 {
+        frame(duel, std::slice::from_ref(&long), FREE);
+        reserved += usize::from(duel.parallel.reserving().is_some());
+        let short = send(duel, 1, OTHER, 100_000);
+        duel.parallel.prefer(vec![short.hash]);
+        assert_eq!(frame(duel, &[short], FREE), []);
+    }
+    assert!(reserved > 0);
+}
+
+#[test]
+fn a_long_transaction_does_not_reserve_the_fee_recipient() {
+    let duel = &mut duel();
+    duel.install(HOME, OTHER, &asm().ops(&[PUSH0; 5]).address(GRINDER).push(30_000).ops(&[CALL]).0, 0);
+    let (long, mut reserved) = (send(duel, 0, GRINDER, TX_GAS_CAP), 0);
+    calls_to_include(duel, long, |duel, _| {
+        let is_reserved = duel.parallel.reserving().is_some();
+        reserved += usize::from(is_reserved);
+        let to_treasury = TxEip1559 { value: U256::ONE, ..call(HOME, duel.env().coinbase, Vec::new()) };
+        let short = if is_reserved { duel.sign(user(1), to_treasury) } else { send(duel, 1, OTHER, 100_000) };
+        assert_eq!(frame(duel, &[short], FREE), []);
+    });
+    assert!(reserved > 0);
+}
+
+#[test]
 fn in_strict_order_long_transactions_run_aside_too() {
     let duel = &mut duel();
     let mut offer = Vec::from_iter((0..4).map(|sender| send(duel, sender, GRINDER, TX_GAS_CAP)));

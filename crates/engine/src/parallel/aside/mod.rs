@@ -49,6 +49,8 @@ struct Entry {
     took: Duration,
     /// Whether it runs only with its keys reserved.
     is_contended: bool,
+    /// The fee recipient's account is among its keys only in case a run needs it, so that is not reserved.
+    spares_coinbase: bool,
     /// A seal has cost it a result.
     needs_slot: bool,
     stage: Stage,
@@ -154,13 +156,14 @@ impl Aside {
         if self.entries.len() >= MAX_TRANSACTIONS && !self.entries.contains_key(&transaction.hash) {
             return;
         }
-        keys.push((transaction.home, Key::Account(plain.env.coinbase)));
+        let spares_coinbase = !keys.contains(&coinbase(plain, transaction));
+        keys.push(coinbase(plain, transaction));
         let stage = Stage::Ready(keys);
         match self.entries.get_mut(&transaction.hash) {
             Some(entry) => {
                 // The committer has tried it in vain.
                 entry.is_contended |= matches!(entry.stage, Stage::Inline(_));
-                entry.stage = stage;
+                (entry.stage, entry.spares_coinbase) = (stage, spares_coinbase);
             }
             None => {
                 self.admissions += 1;
@@ -172,6 +175,7 @@ impl Aside {
                     runs: 0,
                     took: Duration::ZERO,
                     is_contended: false,
+                    spares_coinbase,
                     needs_slot: false,
                     stage,
                 };
@@ -206,6 +210,10 @@ impl Aside {
                 && (!has_read_slot || slot_of(&env) == slot_of(plain.env))
                 && !plain.env.is_past(transaction.expires_at_ms());
             let mut keys = Vec::from_iter(copies.keys().copied());
+            if let Ok(outcome) = &result {
+                let mut touched = outcome.access.touches.iter().map(|touch| (touch.chain, touch.key));
+                entry.spares_coinbase = !touched.any(|key| key == coinbase(plain, transaction));
+            }
             let result = match result {
                 Ok(outcome) => match changed(&copies, &outcome, state) {
                     None if suits_slot => return Progress::Done(Box::new(outcome)),
@@ -257,8 +265,10 @@ impl Aside {
         }
         // In strict order nothing yields to a reservation, and its holder could be behind the one that waits for it.
         let reserves = entry.is_contended && self.limits.order != Order::Strict;
+        let spared = entry.spares_coinbase.then(|| coinbase(plain, transaction));
+        let needed = keys.iter().copied().filter(|key| Some(*key) != spared);
         if !self.threads.has_room(&(chain, contract), entry.runs > 0)
-            || (reserves && !self.reservation.take(hash, keys, self.now))
+            || (reserves && !self.reservation.take(hash, needed, self.now))
         {
             return throttled;
         }
@@ -275,6 +285,10 @@ impl Aside {
             }
         }
     }
+}
+
+fn coinbase(plain: Plain, transaction: &Transaction) -> (Chain, Key) {
+    (transaction.home, Key::Account(plain.env.coinbase))
 }
 
 fn slot_of(env: &Env) -> (B256, u64) {

@@ -13,6 +13,8 @@ const REST: u32 = 2;
 pub struct Reservation {
     held: Option<Held>,
     free_at: Duration,
+    /// See [`crate::Engine::prefer`].
+    pub preferred: HashSet<TxHash>,
 }
 
 struct Held {
@@ -28,13 +30,12 @@ impl Reservation {
     }
 
     /// Says whether `holder` now has the keys.
-    pub fn take(&mut self, holder: TxHash, keys: &[(Chain, Key)], now: Duration) -> bool {
+    pub fn take(&mut self, holder: TxHash, keys: impl Iterator<Item = (Chain, Key)>, now: Duration) -> bool {
         if self.held.is_none() && now >= self.free_at {
             self.held = Some(Held { holder, keys: HashSet::default(), since: now, has_held_up: false });
         }
         let held = self.held.as_mut().filter(|held| held.holder == holder);
-        held.map(|held| held.keys.extend(keys.iter().filter(|(_, key)| !matches!(key, Key::Code(_)))))
-            .is_some()
+        held.map(|held| held.keys.extend(keys.filter(|(_, key)| !matches!(key, Key::Code(_))))).is_some()
     }
 
     pub fn release(&mut self, holder: TxHash, now: Duration) {
@@ -53,7 +54,8 @@ impl Reservation {
         is_long: bool,
         mut writes: impl Iterator<Item = (Chain, Key)>,
     ) -> Option<Contract> {
-        let held = self.held.as_mut().filter(|held| held.holder != writer)?;
+        let held =
+            self.held.as_mut().filter(|held| held.holder != writer && !self.preferred.contains(&writer))?;
         let (chain, Key::Account(address) | Key::Storage(address, _)) =
             writes.find(|key| held.keys.contains(key))?
         else {
