@@ -63,6 +63,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 ## Load and refusals
 
 - [One window for the whole wait](one-window.md)
+- [One deadline](one-deadline.md)
 - [Where late answers wait](where-late-answers-wait.md)
 - [Cold starts, general surges and redos](cold-starts-and-redos.md)
 - [A socket's sends, in batches](send-batches.md)

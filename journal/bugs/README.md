@@ -727,3 +727,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1862: in narrow groups, the slowest cold reads take a little longer than they did (open)](N1862-narrow-groups-tail.md)
 - [N1863: a test of a forked log left a witness running](N1863-test-left-a-witness-running.md)
 - [N1864: at twice the capacity, about one run in six has 2,000 late outcomes (open)](N1864-late-outcomes-at-twice-capacity.md)
+- [N1170: in a redo, a next nonce got `earlier_nonce_refused` though the one before would run](N1170-next-nonce-refused-in-a-redo.md)
+- [N1220, N679: refusals rested on a forecast, and waited for the execution thread](N1220-refusals-rested-on-a-forecast.md)
+- [N1502: the long call of a stranger got priority calls refused](N1502-long-call-held-up-priority-calls.md)
+- [N1503: a long call reserved the fee account, which it never touched](N1503-long-call-reserved-the-fee-account.md)

@@ -91,10 +91,7 @@ pub fn identity(transaction: &Arc<Transaction>) -> usize {
 impl Submitters {
     /// See [`Summary::ran`](crate::turns::Summary::ran).
     pub fn of(included: &[Pending], ran: Vec<(usize, u64)>) -> Self {
-        Self {
-            sessions: included.iter().map(|it| (identity(&it.transaction), it.sessions.clone())).collect(),
-            ran,
-        }
+        Self { sessions: included.iter().map(|it| (identity(&it.transaction), it.sessions())).collect(), ran }
     }
 
     pub fn into_origins(self) -> Origins {

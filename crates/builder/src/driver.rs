@@ -94,6 +94,7 @@ impl Driver {
             if now >= reported + REPORT_INTERVAL {
                 self.sequencer.report();
                 self.ready.set_notice(self.sequencer.curfew().notice());
+                self.free_garbage();
                 reported = now;
             }
         }
@@ -148,12 +149,12 @@ impl Driver {
         self.window.send_replace(self.sequencer.window());
         for effect in self.sequencer.take_effects() {
             match effect {
-                Effect::Serve(epoch) => {
+                Effect::Serve(term) => {
                     self.run = None;
-                    if epoch.is_none() {
+                    if term.is_none() {
                         self.runner.faults.end_term();
                     }
-                    self.intake.serve(epoch);
+                    self.intake.serve(term);
                 }
                 Effect::StartRun(start) => {
                     self.run = Some(self.runner.start(*start, self.key_reading.take()))
@@ -170,22 +171,27 @@ impl Driver {
                 }
                 Effect::EndTrial => self.run.iter_mut().for_each(|run| run.attempts = None),
                 Effect::Fetch { window, keys } => self.fetcher.fetch(window, keys),
-                Effect::Refuse { epoch, through, refusals } => {
+                Effect::Refuse { epoch, refusals } => {
                     let intake = self.intake.clone();
                     let _runtime = self.runner.runtime.enter();
-                    tokio::spawn(
-                        self.runner.alarm.guard(offload(move || intake.refuse(epoch, through, refusals))),
-                    );
+                    tokio::spawn(self.runner.alarm.guard(offload(move || intake.refuse(epoch, refusals))));
                 }
                 Effect::Report(pressure) => self.intake.report(pressure),
                 Effect::Free(transactions) => {
                     self.garbage.push(transactions);
                     if self.garbage.len() >= GARBAGE_LISTS {
-                        let garbage = std::mem::take(&mut self.garbage);
-                        self.runner.runtime.spawn_blocking(|| drop(garbage));
+                        self.free_garbage();
                     }
                 }
             }
+        }
+    }
+
+    /// Until a send is freed, the lobby refuses no copy of it.
+    fn free_garbage(&mut self) {
+        if !self.garbage.is_empty() {
+            let garbage = std::mem::take(&mut self.garbage);
+            self.runner.runtime.spawn_blocking(|| drop(garbage));
         }
     }
 }
@@ -253,7 +259,6 @@ mod tests {
                     predictor: Predictor::new(scout, sequencer.census()).into(),
                     trials: None,
                     chain_ids: flotilla_protocol::ChainIds::TEST,
-                    tuning: Default::default(),
                 },
                 mpsc::channel(1).0,
                 Alarm::default(),

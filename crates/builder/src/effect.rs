@@ -2,20 +2,20 @@
 
 use crate::{
     assembler::{Draft, Encoded, Submitters},
+    lobby::{Dismissal, Lobby},
     outbox::StepId,
-    pending::Pending,
     redo::RedoStart,
     trial::Attempt,
     turns::Task,
 };
-use flotilla_protocol::{Epoch, LogIndex, Refusal, Rules, Settings, Slot, Tip, rpc::builder::Pressure};
+use flotilla_protocol::{Epoch, Rules, Settings, Slot, Tip, rpc::builder::Pressure};
 use flotilla_view::ChainKey;
-use std::ops::RangeInclusive;
+use std::{ops::RangeInclusive, sync::Arc};
 use tokio::sync::oneshot;
 
 pub enum Effect {
     /// Take transactions for this epoch, or for none.
-    Serve(Option<Epoch>),
+    Serve(Option<(Epoch, Arc<Lobby>)>),
     /// Drop the current run's publisher and redo loader, and start new ones.
     StartRun(Box<RunStart>),
     /// Start reading this redo's owed keys for the next run, in place of any that no run has taken.
@@ -33,8 +33,7 @@ pub enum Effect {
     },
     Refuse {
         epoch: Epoch,
-        through: LogIndex,
-        refusals: Vec<(Pending, Refusal)>,
+        refusals: Vec<Dismissal>,
     },
     /// Tell gateways.
     Report(Pressure),

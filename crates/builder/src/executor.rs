@@ -155,6 +155,10 @@ impl Executor {
         self.allowed = times;
     }
 
+    pub fn prefer(&mut self, transactions: Vec<TxHash>) {
+        self.fast.prefer(transactions);
+    }
+
     pub fn needs_slot(&self) -> bool {
         self.fast.needs_slot()
     }

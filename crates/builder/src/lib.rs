@@ -29,6 +29,7 @@ mod follow;
 mod gate;
 mod head;
 mod intake;
+mod lobby;
 mod offload;
 mod outbox;
 mod pending;
@@ -172,7 +173,7 @@ async fn serve(
     let docket = court.as_ref().map(|court| court.docket.clone());
     let trials = court.clone().map(|court| {
         let (docket, summons) = (court.docket.clone(), court.summons.clone());
-        tasks.spawn(alarm.guard(court.run(tuning.longest_wait, alarm.clone())));
+        tasks.spawn(alarm.guard(court.run(alarm.clone())));
         let notices = Notices::new(peers.clone(), &node.data_dir, &mut docket.lock());
         Trials { docket, summons, notices, roster: net.roster.clone() }
     });
@@ -185,8 +186,9 @@ async fn serve(
         court,
     };
     let predictor = Arc::new(Predictor::new(scout, sequencer.census()));
-    let preparer = Preparer { predictor: predictor.clone(), trials, chain_ids, tuning };
+    let preparer = Preparer { predictor: predictor.clone(), trials, chain_ids };
     let intake = Arc::new(Intake::new(preparer, gateways, alarm.clone()));
+    tasks.spawn(alarm.guard(intake.clone().sweep()));
     let builders = net.roster.with_role(Role::Builder).into_iter().map(|builder| builder.name).collect();
     let following = Following {
         chain_ids,

@@ -2,21 +2,26 @@
 //!
 //! A refusal is an outcome like a receipt: it rests on the frames before it, so it waits for them too. One for load
 //! rests only on a frame that may hold a copy of its transaction. `flotilla_protocol::rpc::builder` gives the rule.
+//! The [lobby](crate::lobby) refuses for load any that still waits at its deadline.
 //!
 //! A step is *on its way* until a stream has chosen it or the ledger has confirmed it, and only those hold up new frames.
 //! Refusals wait for the ledger, since they name a place in its events.
 
-use crate::{pending::Pending, stage::Stage};
+use crate::{
+    lobby::{Claim, Delay},
+    pending::Pending,
+    stage::Stage,
+};
 use alloy_primitives::{B256, TxHash};
 use flotilla_protocol::Refusal;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use std::{
     collections::{VecDeque, hash_map::Entry},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
-/// How often the refusals that a redo or a slow log holds are looked at. There may be very many.
+/// How often the refusals that a redo holds are looked at. There may be very many.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A frame's hash, or the seed of the slot that a seal opens. The publisher sets it before it appends.
@@ -42,6 +47,8 @@ pub struct Outbox {
     refusals: HashMap<TxHash, (u64, Pending, Refusal)>,
     /// Their order. A place whose refusal has been withdrawn is skipped.
     queue: VecDeque<(u64, TxHash)>,
+    /// Those that wait for no step.
+    prompt: VecDeque<(u64, TxHash)>,
     /// The places whose steps are confirmed, but whose refusals a redo may yet prove wrong.
     held: Vec<(u64, TxHash)>,
     next_review: Option<Instant>,
@@ -86,10 +93,16 @@ impl Outbox {
     }
 
     pub fn refuse(&mut self, mut pending: Pending, refusal: Refusal) {
+        if pending.is_refused() {
+            return;
+        }
         self.withdraw_for(&mut pending);
-        let (after, hash) = (self.confirmed + self.steps.len() as u64, pending.transaction.hash);
+        pending.wait(Delay::Turn);
+        let hash = pending.transaction.hash;
+        let rests_on_nothing = is_for_load(&refusal) && !pending.claims.iter().any(Claim::has_taken_copy);
+        let after = if rests_on_nothing { 0 } else { self.confirmed + self.steps.len() as u64 };
         self.refusals.insert(hash, (after, pending, refusal));
-        self.queue.push_back((after, hash));
+        if rests_on_nothing { &mut self.prompt } else { &mut self.queue }.push_back((after, hash));
     }
 
     /// If a refusal of this transaction has not gone out yet, its sessions get this copy's outcome instead.
@@ -97,7 +110,7 @@ impl Outbox {
         if !self.refusals.is_empty()
             && let Some((_, refused, _)) = self.refusals.remove(&copy.transaction.hash)
         {
-            copy.join(&refused);
+            copy.join(refused);
         }
     }
 
@@ -123,51 +136,36 @@ impl Outbox {
         }
     }
 
-    /// The refusals that rest only on confirmed steps. Those that `must_hold` picks stay for the next review.
-    pub fn release(&mut self, must_hold: impl Fn(&Pending) -> bool) -> Vec<(Pending, Refusal)> {
-        let mut released = Vec::new();
-        while let Some((after, hash)) = self.queue.pop_front_if(|(after, _)| *after <= self.confirmed) {
-            match self.refusals.entry(hash) {
-                Entry::Occupied(entry) if entry.get().0 == after => {
-                    if must_hold(&entry.get().1) {
-                        self.held.push((after, hash));
-                    } else {
-                        let (_, pending, refusal) = entry.remove();
-                        released.push((pending, refusal));
-                    }
-                }
-                _ => {}
-            }
-        }
-        released
-    }
-
-    /// If that is due, has the next [`Self::release`] look at the held refusals again.
-    pub fn review_held(&mut self, now: Instant) {
+    /// The refusals that rest only on confirmed steps. Those that `is_owed` picks stay for the next review, unless they
+    /// are for load.
+    pub fn release(&mut self, is_owed: impl Fn(&Pending) -> bool, now: Instant) -> Vec<(Pending, Refusal)> {
         if self.next_review.is_none_or(|next| now >= next) {
             self.next_review = Some(now + REVIEW_INTERVAL);
             self.held.drain(..).rev().for_each(|place| self.queue.push_front(place));
-            if !self.queue.is_empty()
-                && self.unconfirmed_since().is_some_and(|since| now >= since + REVIEW_INTERVAL)
-            {
-                self.pass_unconfirmed_steps();
+        }
+        let mut released = Vec::new();
+        while let Some((after, hash)) =
+            self.queue.pop_front_if(|(after, _)| *after <= self.confirmed).or_else(|| self.prompt.pop_front())
+        {
+            let Entry::Occupied(mut entry) = self.refusals.entry(hash) else { continue };
+            match entry.get_mut() {
+                (newer, ..) if *newer != after => {}
+                (_, pending, refusal)
+                    if !is_for_load(refusal) && is_owed(pending) && !pending.is_refused() =>
+                {
+                    if pending.is_stopped() {
+                        pending.postpone(now);
+                    }
+                    pending.wait(Delay::Redo);
+                    self.held.push((after, hash));
+                }
+                _ => {
+                    let (_, pending, refusal) = entry.remove();
+                    released.push((pending, refusal));
+                }
             }
         }
-    }
-
-    /// Frees the refusals for load that do not rest on an unconfirmed step.
-    fn pass_unconfirmed_steps(&mut self) {
-        let nonce = |pending: &Pending| (pending.sender(), pending.nonce);
-        let unconfirmed: HashSet<_> = self.steps.iter().flat_map(|step| &step.included).map(nonce).collect();
-        for (place, hash) in &mut self.queue {
-            if let Some((after, pending, Refusal::Overloaded { .. })) = self.refusals.get_mut(hash)
-                && after == place
-                && !unconfirmed.contains(&nonce(pending))
-            {
-                (*after, *place) = (self.confirmed, self.confirmed);
-            }
-        }
-        self.queue.make_contiguous().sort_by_key(|(after, _)| *after);
+        released
     }
 
     /// Gives up on the unconfirmed steps, and returns their transactions.
@@ -177,10 +175,14 @@ impl Outbox {
     }
 
     pub fn withdraw_refusals(&mut self) -> Vec<(Pending, Refusal)> {
-        let places = self.held.drain(..).chain(self.queue.drain(..));
+        let places = self.held.drain(..).chain(self.queue.drain(..)).chain(self.prompt.drain(..));
         let refusals = places.filter_map(|(_, hash)| self.refusals.remove(&hash));
         refusals.map(|(_, pending, refusal)| (pending, refusal)).collect()
     }
+}
+
+fn is_for_load(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::Overloaded { .. })
 }
 
 #[cfg(test)]
@@ -201,21 +203,25 @@ mod tests {
         );
         for (id, refusals) in ids.into_iter().zip([0, 1]) {
             outbox.confirm(id, now).unwrap();
-            assert_eq!((outbox.steps(), outbox.release(|_| false).len()), (0, refusals));
+            assert_eq!((outbox.steps(), outbox.release(|_| false, now).len()), (0, refusals));
         }
     }
 
     #[test]
     fn only_a_refusal_for_load_passes_a_slow_frame_and_only_if_that_holds_no_copy() {
         let (mut outbox, now) = (Outbox::default(), Instant::now());
-        let frame = outbox.issue(vec![pending(0, 0, 1, now)], now);
+        let mut sends =
+            [(0, 1), (0, 2), (1, 2), (2, 2)].map(|(user, session)| pending(user, 0, session, now));
+        crate::lobby::Lobby::with_deadline(Duration::MAX).seat_all(&mut sends, now);
+        let [first, others @ ..] = sends;
+        assert!(first.take());
+        let frame = outbox.issue(vec![first], now);
         let for_load = Overload::Execution.retry_in(Duration::ZERO);
-        for (user, refusal) in [(0, for_load.clone()), (1, Refusal::NonceTaken), (2, for_load)] {
-            outbox.refuse(pending(user, 0, 2, now), refusal);
+        for (send, refusal) in others.into_iter().zip([for_load.clone(), Refusal::NonceTaken, for_load]) {
+            outbox.refuse(send, refusal);
         }
         let release = |outbox: &mut Outbox| {
-            outbox.review_held(now + REVIEW_INTERVAL);
-            Vec::from_iter(outbox.release(|_| false).iter().map(|(refused, _)| refused.sender().signer))
+            Vec::from_iter(outbox.release(|_| false, now).iter().map(|(refused, _)| refused.sender().signer))
         };
         assert_eq!(release(&mut outbox), [address(2)]);
         outbox.confirm(*frame.get_or_init(B256::default), now).unwrap();

@@ -1,6 +1,6 @@
 //! A transaction that a gateway has handed over, from then until its outcome is committed.
 
-use crate::intake::Claim;
+use crate::lobby::{Claim, Delay, Sessions, distinct};
 use alloy_consensus::Transaction as _;
 use alloy_primitives::U256;
 use flotilla_protocol::{Key, StateReader, Transaction, is_state_key, rpc::builder::Lane};
@@ -31,17 +31,18 @@ pub struct Pending {
     /// Of the signed bytes.
     pub size: u32,
     pub lane: Lane,
-    /// Who must be told of a refusal.
-    pub sessions: SmallVec<[Session; 2]>,
+    /// One for each copy that has joined it.
+    pub claims: SmallVec<[Claim; 1]>,
     /// Where its [batch](crate::prefetch::Arrival) lists the keys that it was predicted to miss.
     pub missing: Range<u32>,
     pub arrived: Instant,
     /// What its deadline counts from: when it reached the gateway, or when its sender's earlier ones did.
     pub since: Instant,
-    /// Its gateway kept it past every deadline, which takes a takeover or a pause of that gateway.
-    pub met_fault: bool,
-    /// Until it reaches the pool or a trial.
-    pub claim: Option<Claim>,
+    /// How much later than that it begins, for now.
+    pub grace: Duration,
+    /// Its clock stands until an earlier nonce has run.
+    is_stopped: bool,
+    delay: Delay,
     /// The Unix time from which it is never offered to the engine.
     pub expires_at_ms: u64,
     /// The engine has run it off to the side.
@@ -58,20 +59,23 @@ pub struct Pending {
 }
 
 impl Pending {
-    pub fn new(transaction: Arc<Transaction>, session: Session, arrived: Instant) -> Self {
-        Self {
+    /// `None` if the lobby has refused it.
+    pub fn seated(transaction: Arc<Transaction>, claim: Claim, arrived: Instant) -> Option<Self> {
+        let since = claim.decoded(transaction.sender(), transaction.nonce())?;
+        Some(Self {
             sender: transaction.sender(),
             nonce: transaction.nonce(),
             gas_limit: transaction.envelope.gas_limit() as u32,
             size: transaction.raw.len() as u32,
             lane: Lane::default(),
             transaction,
-            sessions: smallvec::smallvec![session],
+            claims: smallvec::smallvec![claim],
             missing: 0..0,
             arrived,
-            since: arrived,
-            met_fault: false,
-            claim: None,
+            since,
+            grace: Duration::ZERO,
+            is_stopped: false,
+            delay: Delay::Intake,
             expires_at_ms: NO_EXPIRY,
             is_long: false,
             came_early: false,
@@ -79,7 +83,13 @@ impl Pending {
             fetch_rounds: 0,
             skipped_turns: 0,
             is_set_aside: false,
-        }
+        })
+    }
+
+    #[cfg(test)]
+    pub fn new(transaction: Arc<Transaction>, session: Session, arrived: Instant) -> Self {
+        let claim = Claim::loose(transaction.hash, session, arrived);
+        Self::seated(transaction, claim, arrived).unwrap()
     }
 
     pub fn sender(&self) -> Sender {
@@ -92,9 +102,45 @@ impl Pending {
         (self.sender.signer, self.sender.is_keyed().then_some(self.sender.key))
     }
 
-    /// False if the lobby has refused it. Otherwise the caller owes it an outcome.
-    pub fn take_claim(&mut self) -> bool {
-        self.claim.take().is_none_or(Claim::take)
+    /// Those that still wait for its outcome.
+    pub fn sessions(&self) -> Sessions {
+        distinct(self.claims.iter().filter_map(Claim::session))
+    }
+
+    /// By the lobby.
+    pub fn is_refused(&self) -> bool {
+        self.claims.iter().all(|claim| claim.session().is_none())
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.claims.iter().all(Claim::is_late)
+    }
+
+    /// For an offer. False if it is late. Otherwise the lobby leaves it alone until it [waits](Self::wait) again.
+    pub fn take(&self) -> bool {
+        self.claims.iter().filter(|claim| claim.take()).count() > 0
+    }
+
+    /// Lets the lobby refuse it, for this cause.
+    pub fn wait(&mut self, delay: Delay) {
+        self.delay = delay;
+        let (since, delay) = (self.since + self.grace, (!self.is_stopped).then_some(delay));
+        self.claims.iter().for_each(|claim| claim.wait(since, delay));
+    }
+
+    /// Stops its clock until it is [postponed](Self::postpone).
+    pub fn stop_clock(&mut self) {
+        self.is_stopped = true;
+        self.wait(Delay::Turn);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped
+    }
+
+    /// Gives the sessions that the caller must tell of its refusal.
+    pub fn end(&self) -> Sessions {
+        distinct(self.claims.iter().filter_map(Claim::end))
     }
 
     /// How many rounds of fetching it has waited for.
@@ -120,23 +166,29 @@ impl Pending {
         if copy.transaction.hash != self.transaction.hash {
             return Err(copy);
         }
-        self.join(&copy);
+        self.join(copy);
         Ok(())
     }
 
     /// Takes on the sessions that sent a copy. The earlier deadline stands, and the later expiry.
     ///
-    /// The first session's send is the one that succeeds, so it must have that expiry.
-    pub fn join(&mut self, copy: &Self) {
-        let mut later = copy.sessions.clone();
-        if copy.expires_at_ms > self.expires_at_ms {
-            std::mem::swap(&mut self.sessions, &mut later);
+    /// The first session's send is the one that succeeds, so it must have that expiry. One that the lobby has refused
+    /// counts for nothing.
+    pub fn join(&mut self, mut copy: Self) {
+        if self.is_refused() {
+            self.claims.clear();
+            (self.since, self.expires_at_ms) = (copy.since, copy.expires_at_ms);
+        } else if copy.is_refused() {
+            return;
         }
-        later.retain(|session| !self.sessions.contains(session));
-        self.sessions.append(&mut later);
+        if copy.expires_at_ms > self.expires_at_ms {
+            std::mem::swap(&mut self.claims, &mut copy.claims);
+        }
+        self.claims.append(&mut copy.claims);
         self.arrived = self.arrived.max(copy.arrived);
         self.since = self.since.min(copy.since);
         self.expires_at_ms = self.expires_at_ms.max(copy.expires_at_ms);
+        self.wait(self.delay);
     }
 
     /// `time` is the [network's](crate::clock).
@@ -150,8 +202,10 @@ impl Pending {
     }
 
     /// Starts its deadline no earlier than `start`. Time spent waiting for an earlier nonce does not count.
+    ///
+    /// The lobby learns of that at its next [wait](Self::wait).
     pub fn postpone(&mut self, start: Instant) {
-        self.since = self.since.max(start);
+        (self.since, self.is_stopped) = (self.since.max(start), false);
     }
 }
 

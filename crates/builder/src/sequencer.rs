@@ -166,6 +166,31 @@ impl Sequencer {
         self.executor.wait_for_background();
     }
 
+    /// Handles it, after seating any sends as a session would.
+    #[cfg(test)]
+    pub fn receive(&mut self, mut input: Input, now: Instant) {
+        if let (Input::Submitted { transactions, .. } | Input::SetAside { transactions, .. }, Some(term)) =
+            (&mut input, &self.term)
+        {
+            term.lobby.seat_all(transactions, now);
+        }
+        self.handle(input, now);
+    }
+
+    #[cfg(test)]
+    pub fn lobby(&self) -> std::sync::Arc<crate::lobby::Lobby> {
+        self.term.as_ref().unwrap().lobby.clone()
+    }
+
+    /// Has the lobby refuse what is late, and then steps.
+    #[cfg(test)]
+    pub fn sweep_and_step(&mut self, now: Instant) {
+        let refuse =
+            |term: &Term| Effect::Refuse { epoch: term.epoch, refusals: term.lobby.refuse_late(now) };
+        self.effects.extend(self.term.as_ref().map(refuse));
+        self.step(now);
+    }
+
     pub fn standing(&self, now: Instant) -> Standing {
         Standing {
             lease: self.lease.clone(),
@@ -268,6 +293,8 @@ impl Sequencer {
         match input {
             Input::Log { index, event, digest } => {
                 head.index = index;
+                // Before the event can end a send that is in a frame.
+                self.term.iter().for_each(|term| term.instruct_lobby(head, now));
                 self.follow(&event, digest, now);
                 self.read_owed_keys();
             }

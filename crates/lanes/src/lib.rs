@@ -32,5 +32,5 @@ pub use lines::{LONG_GAS, Lines};
 pub use pace::Pace;
 pub use queue::FairQueue;
 pub use recent::Recent;
-pub use tuning::{Patience, Tuning};
+pub use tuning::{Patience, TIMELY_REFUSAL, Tuning};
 pub use windows::{Path, Place, Windows};

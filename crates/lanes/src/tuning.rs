@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// Near a fault, refusals are promised in this time. A send that a fault has held for longer is served if it can be.
+pub const TIMELY_REFUSAL: Duration = Duration::from_secs(2);
+
 /// They must keep this order: `standing <= target_wait < response < calm.overload < calm.deadline`, and
 /// `span < longest_span < held_span`.
 #[derive(Clone, Copy, Debug)]
@@ -10,7 +13,7 @@ pub struct Tuning {
     /// During a takeover, a redo's first seconds or a stall of the log, and for `recovery` after it. The backlog then is no overload.
     pub recovering: Patience,
     pub recovery: Duration,
-    /// How long a suspect may wait for its trial, and a send that has its hash may be offered again.
+    /// How long a send that has its hash may be offered again, and the most that a window holds through a stall.
     pub longest_wait: Duration,
     /// The wait that a window holds its line to.
     pub target_wait: Duration,

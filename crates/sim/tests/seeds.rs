@@ -49,6 +49,14 @@ fn promises_hold_while_frames_are_drafted_side_by_side() {
 }
 
 #[test]
+fn seeds_that_once_failed_pass() {
+    let runs = ["2006", "20032", "20139"].map(|seed| std::thread::spawn(move || simulate(&[seed])));
+    for (has_passed, transcript) in runs.map(|run| run.join().unwrap()) {
+        assert!(has_passed, "{transcript}");
+    }
+}
+
+#[test]
 fn the_manuals_steps_lose_no_receipt_that_is_only_in_tails() {
     for finale in ["PutBack", "Witnessed", "Vouched", "Replacements"] {
         let (has_passed, summary) = simulate(&["0..4", "--jobs", "2", "--finale", finale]);

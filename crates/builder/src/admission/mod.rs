@@ -68,15 +68,20 @@ impl Admission {
         }
     }
 
-    /// What was shed may have been a late copy of a transaction that has run. Then it left no gap.
+    /// What was shed may have been a late copy of a transaction that has run, or that a redo `is_owed`. Then it left no gap.
     ///
     /// `next_nonce` gives the sender's, if that is in memory. Without it, nothing under a nonce key is refused on a guess.
-    pub fn forget_spent(&mut self, pending: &Pending, next_nonce: impl FnOnce() -> Option<u64>) {
+    pub fn forget_spent(
+        &mut self,
+        pending: &Pending,
+        next_nonce: impl FnOnce() -> Option<u64>,
+        is_owed: impl Fn(u64) -> bool,
+    ) {
         if !self.follows_shed_nonce(pending) {
             return;
         }
         let (sender, next) = (pending.sender(), next_nonce());
-        let is_spent = |nonce: &u64| next.map_or(sender.is_keyed(), |next| *nonce < next);
+        let is_spent = |nonce: &u64| next.map_or(sender.is_keyed(), |next| *nonce < next) || is_owed(*nonce);
         for shed in &mut self.shed {
             if shed.get(&sender).is_some_and(is_spent) {
                 shed.remove(&sender);

@@ -45,7 +45,7 @@ fn a_shed_copy_of_what_has_run_refuses_nothing() {
         let is_taken = |next_nonce| {
             let (mut admission, later) = (Admission::new(1 << 30, now), keyed(1, key, 6, now));
             admission.note_shed(&keyed(1, key, 5, now));
-            admission.forget_spent(&later, || next_nonce);
+            admission.forget_spent(&later, || next_nonce, |_| false);
             admission.check(&later, &pool, false).is_ok()
         };
         assert_eq!([Some(5), Some(6), None].map(is_taken), expected);

@@ -83,9 +83,9 @@ fn serve(
         if ms % speed.turn_ms != 0 {
             continue;
         }
-        inputs.extract_if(.., |(due, _)| *due <= ms).for_each(|(_, input)| sequencer.handle(input, now));
+        inputs.extract_if(.., |(due, _)| *due <= ms).for_each(|(_, input)| sequencer.receive(input, now));
         sequencer.fetch(now);
-        sequencer.step(now);
+        sequencer.sweep_and_step(now);
         sequencer.wait_for_engine();
         sequencer.fetch(now);
         for effect in sequencer.take_effects() {
@@ -106,7 +106,7 @@ fn serve(
                     inputs.push((ms + speed.read_ms, Input::Fetched(Fetched { slot: 0, keys, values })));
                 }
                 Effect::Refuse { refusals, .. } => {
-                    outcomes.extend(refusals.into_iter().map(|(it, why)| (it.transaction.hash, Err(why))));
+                    outcomes.extend(refusals.into_iter().map(|it| (it.hash, Err(it.refusal))));
                 }
                 _ => {}
             }

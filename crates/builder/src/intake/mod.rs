@@ -1,23 +1,20 @@
 //! The gateways' end of the builder. Each gateway has a [`session`] for each epoch, which is one ordered stream.
 
-mod lobby;
 mod prepare;
 mod session;
 #[cfg(test)]
 mod tests;
 
-pub use lobby::Claim;
-#[cfg(test)]
-pub use lobby::Lobby;
 pub use prepare::{Preparer, Trials};
 
 use crate::{
-    pending::{Pending, Session},
+    lobby::{Dismissal, Lobby},
+    pending::Session,
     prefetch::Arrival,
 };
 use flotilla_net::{Accepted, Alarm, OrderedStream, Router};
 use flotilla_protocol::{
-    Epoch, LogIndex, Refusal,
+    Epoch, Refusal,
     cluster::Role,
     rpc::builder::{Open, Pressure, Refused},
 };
@@ -25,17 +22,19 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use prepare::Opened;
 use session::{Inward, Outward};
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
     task::JoinSet,
-    time::timeout,
+    time::{Instant, sleep, timeout},
 };
 
 /// A gateway may learn of an epoch before its holder does. Its connection waits this long.
 const EPOCH_WAIT: Duration = Duration::from_secs(1);
 /// The most refusals in one message.
 const MAX_REFUSALS: usize = 4096;
+/// How often the lobby is searched for late sends.
+const SWEEP: Duration = Duration::from_millis(10);
 
 pub struct Intake {
     desk: watch::Sender<Option<Arc<Desk>>>,
@@ -47,6 +46,7 @@ pub struct Intake {
 /// One epoch's sessions, which end with it.
 struct Desk {
     opened: Arc<Opened>,
+    lobby: Arc<Lobby>,
     /// None is ever forgotten. Its gateway may come back, and only its stream tells a new batch from a copy.
     sessions: Mutex<HashMap<Session, Contact>>,
     pressure: watch::Sender<Option<Pressure>>,
@@ -69,13 +69,24 @@ impl Intake {
         router.streams(Role::Gateway, move |_, open, connection| intake.clone().connect(open, connection))
     }
 
-    pub fn serve(&self, epoch: Option<Epoch>) {
-        let desk = |epoch| Desk {
+    pub fn serve(&self, term: Option<(Epoch, Arc<Lobby>)>) {
+        let desk = term.map(|(epoch, lobby)| Desk {
             opened: Opened::now(epoch).into(),
+            lobby,
             sessions: Mutex::default(),
             pressure: watch::Sender::default(),
-        };
-        self.desk.send_replace(epoch.map(desk).map(Arc::new));
+        });
+        self.desk.send_replace(desk.map(Arc::new));
+    }
+
+    /// Keeps the deadline.
+    pub async fn sweep(self: Arc<Self>) {
+        let mut desks = self.desk.subscribe();
+        while let Ok(Some(desk)) = desks.wait_for(Option::is_some).await.map(|desk| desk.clone()) {
+            desk.tell(desk.lobby.refuse_late(Instant::now().into_std()));
+            drop(desk);
+            sleep(SWEEP).await;
+        }
     }
 
     /// Closes the connection unless it builds in that epoch.
@@ -100,7 +111,7 @@ impl Intake {
             connections: resumed,
             refusals: refused,
             pressure: desk.pressure.subscribe(),
-            lobby: Default::default(),
+            lobby: desk.lobby.clone(),
         };
         let inward = Inward {
             session,
@@ -113,24 +124,8 @@ impl Intake {
         Contact { connections, refusals, _task }
     }
 
-    /// Tells every session that sent each of these transactions.
-    pub fn refuse(&self, epoch: Epoch, through: LogIndex, refusals: Vec<(Pending, Refusal)>) {
-        let Some(desk) = self.desk_of(epoch) else { return };
-        let mut by_session = HashMap::<_, Vec<_>>::default();
-        for (pending, refusal) in refusals {
-            count(&refusal);
-            for session in pending.sessions {
-                by_session.entry(session).or_default().push((pending.transaction.hash, refusal.clone()));
-            }
-        }
-        for (session, refusals) in by_session {
-            let Some(mail) = desk.sessions.lock().get(&session).map(|it| it.refusals.clone()) else {
-                continue;
-            };
-            refusals
-                .chunks(MAX_REFUSALS)
-                .for_each(|some| _ = mail.send(Refused { through, refusals: some.into() }));
-        }
+    pub fn refuse(&self, epoch: Epoch, refusals: Vec<Dismissal>) {
+        self.desk_of(epoch).inspect(|desk| desk.tell(refusals));
     }
 
     pub fn report(&self, pressure: Pressure) {
@@ -141,6 +136,26 @@ impl Intake {
 
     fn desk_of(&self, epoch: Epoch) -> Option<Arc<Desk>> {
         self.desk.borrow().clone().filter(|desk| desk.opened.epoch == epoch)
+    }
+}
+
+impl Desk {
+    fn tell(&self, dismissals: Vec<Dismissal>) {
+        let mut messages = BTreeMap::<_, Vec<_>>::new();
+        for Dismissal { hash, sessions, refusal, through } in dismissals {
+            count(&refusal);
+            for session in sessions {
+                messages.entry((session, through)).or_default().push((hash, refusal.clone()));
+            }
+        }
+        for ((session, through), refusals) in messages {
+            let Some(mail) = self.sessions.lock().get(&session).map(|it| it.refusals.clone()) else {
+                continue;
+            };
+            refusals
+                .chunks(MAX_REFUSALS)
+                .for_each(|some| _ = mail.send(Refused { through, refusals: some.into() }));
+        }
     }
 }
 

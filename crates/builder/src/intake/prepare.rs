@@ -1,19 +1,21 @@
 //! Turns what gateways submit into pending transactions with predicted keys, and keeps suspects from the engine.
 
-use super::lobby::{Claim, Seat};
 use crate::{
+    lobby::Claim,
     offload::offload,
     pending::{NO_EXPIRY, Pending, Session},
     prefetch::{Arrival, Predictor},
     trial::{Docket, Notices},
 };
 use alloy_primitives::TxHash;
-use flotilla_lanes::Tuning;
 use flotilla_net::Roster;
 use flotilla_protocol::{ChainIds, Epoch, Refusal, Transaction, cluster::Role, rpc::builder::Submission};
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 use tokio::{
     sync::{Notify, watch},
     time::timeout_at,
@@ -29,7 +31,6 @@ pub struct Preparer {
     pub predictor: Arc<Predictor>,
     pub trials: Option<Trials>,
     pub chain_ids: ChainIds,
-    pub tuning: Tuning,
 }
 
 /// Where suspect transactions go instead of the sequencer.
@@ -48,7 +49,10 @@ pub(super) struct Opened {
     greeted: watch::Sender<HashSet<Session>>,
 }
 
-pub(super) type Batch = Vec<(Submission, Claim)>;
+pub(super) struct Batch {
+    pub sends: Vec<(Submission, Claim)>,
+    pub arrived: Instant,
+}
 
 pub(super) struct Prepared {
     pub arrival: Arrival,
@@ -76,22 +80,19 @@ impl Preparer {
         opened.greeted.send_modify(|greeted| _ = greeted.insert(session));
     }
 
-    pub(super) async fn prepare(
-        self: &Arc<Self>,
-        opened: &Opened,
-        session: Session,
-        group: Vec<Batch>,
-    ) -> Prepared {
-        let (this, epoch, count) = (self.clone(), opened.epoch, group.iter().map(Vec::len).sum());
+    pub(super) async fn prepare(self: &Arc<Self>, opened: &Opened, group: Vec<Batch>) -> Prepared {
+        let (this, epoch, count) =
+            (self.clone(), opened.epoch, group.iter().map(|batch| batch.sends.len()).sum());
         if let Some(trials) = &self.trials {
             opened.await_greetings(&trials.roster).await;
-            trials.notices.send(group.iter().flatten().map(|(submission, _)| submission)).await;
+            trials
+                .notices
+                .send(group.iter().flat_map(|batch| &batch.sends).map(|(submission, _)| submission))
+                .await;
         }
         let work = move || {
             let (mut transactions, mut malformed) = (Vec::with_capacity(count), Vec::new());
-            group
-                .into_iter()
-                .for_each(|batch| this.decode(batch, session, &mut transactions, &mut malformed));
+            group.into_iter().for_each(|batch| this.decode(batch, &mut transactions, &mut malformed));
             // Predicting a suspect's keys may be what stopped the last builder.
             let suspects =
                 this.trials.as_ref().map(|trials| trials.docket.lock().separate(&mut transactions));
@@ -115,23 +116,22 @@ impl Preparer {
 
     fn decode(
         &self,
-        batch: Batch,
-        session: Session,
+        Batch { sends, arrived }: Batch,
         decoded: &mut Vec<Pending>,
         malformed: &mut Vec<(TxHash, Refusal)>,
     ) {
-        for (submission, claim) in batch.into_iter().filter(|(_, claim)| !claim.is_refused()) {
+        for (submission, claim) in sends.into_iter().filter(|(_, claim)| claim.session().is_some()) {
             let Submission { raw, signer, hash, lane, expires_at_ms, .. } = submission;
             match Transaction::with_signer_and_hash(raw, signer, hash, self.chain_ids) {
                 Ok(transaction) => {
-                    let Seat { since, arrived, met_fault, .. } = *claim.seat();
-                    let mut pending = Pending::new(Arc::new(transaction), session, arrived);
-                    (pending.lane, pending.since, pending.met_fault) = (lane, since, met_fault);
-                    pending.claim = Some(claim);
+                    let Some(mut pending) = Pending::seated(transaction.into(), claim, arrived) else {
+                        continue;
+                    };
+                    pending.lane = lane;
                     pending.expires_at_ms = expires_at_ms.unwrap_or(NO_EXPIRY);
                     decoded.push(pending);
                 }
-                Err(refusal) => malformed.extend(claim.take().then_some((hash, refusal))),
+                Err(refusal) => malformed.extend(claim.end().map(|_| (hash, refusal))),
             }
         }
     }

@@ -1,23 +1,17 @@
 //! One gateway's stream in one epoch.
 //!
-//! Each send waits in the [lobby](super::lobby) from when it is read. Batches that have queued meanwhile go on together.
+//! Each send waits in the [lobby](crate::lobby) from when it is read. Batches that have queued meanwhile go on together.
 //! Once too many have, no more is read. The gateway then runs out of credit, and keeps the rest, which it can refuse itself.
 
-use super::{
-    MAX_REFUSALS, count,
-    lobby::Lobby,
-    prepare::{Batch, Opened, Prepared, Preparer},
-};
-use crate::{admission::RETRY_AFTER, pending::Session, prefetch::Arrival};
+use super::prepare::{Batch, Opened, Prepared, Preparer};
+use crate::{lobby::Lobby, pending::Session, prefetch::Arrival};
 use flotilla_net::{Accepted, OrderedStream, Signal};
-use flotilla_protocol::{
-    Overload,
-    rpc::builder::{Down, PULSE_INTERVAL, Pressure, Refused, Up},
-};
+use flotilla_protocol::rpc::builder::{Down, PULSE_INTERVAL, Pressure, Refused, Up};
 use futures::{StreamExt, stream};
 use std::{
     sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 use tokio::{
     sync::{mpsc, watch},
@@ -37,7 +31,7 @@ pub struct Outward {
     pub connections: mpsc::UnboundedReceiver<Accepted>,
     pub refusals: mpsc::UnboundedReceiver<Refused>,
     pub pressure: watch::Receiver<Option<Pressure>>,
-    pub lobby: Lobby,
+    pub lobby: Arc<Lobby>,
 }
 
 /// The half that passes batches on.
@@ -76,10 +70,7 @@ impl Outward {
                     let pressure = self.pressure.borrow_and_update().clone();
                     pressure.into_iter().for_each(|pressure| self.stream.send(&Down::State(pressure)));
                 }
-                _ = pulses.tick(), if is_heard => {
-                    self.refuse_late(inward);
-                    self.stream.send(&Down::Pulse(inward.opened.at.elapsed()));
-                }
+                _ = pulses.tick(), if is_heard => self.stream.send(&Down::Pulse(inward.opened.at.elapsed())),
                 Some(refused) = self.refusals.recv(), if has_room => self.stream.send(&Down::Refused(refused)),
                 Ok(free) = batches.reserve(), if place.is_none() => place = Some(free),
                 signal = self.stream.signal_if(has_room && place.is_some()) => {
@@ -105,20 +96,11 @@ impl Outward {
             Up::Batch { counted_at, transactions } => {
                 let now = Instant::now();
                 let transit = counted_at.map(|at| (now - opened.at).saturating_sub(at)).unwrap_or_default();
-                let claims = self.lobby.enter(&transactions, transit, &preparer.tuning, now.into_std());
-                Some(transactions.into_iter().zip(claims).collect())
+                let sends =
+                    transactions.iter().map(|it| (it.hash, Duration::from_millis(it.waited_ms.into())));
+                let claims = self.lobby.enter(*session, sends, transit, now.into_std());
+                Some(Batch { sends: transactions.into_iter().zip(claims).collect(), arrived: now.into_std() })
             }
-        }
-    }
-
-    fn refuse_late(&mut self, inward: &Inward) {
-        // Until the first report, the takeover is under way.
-        let is_recovering = self.pressure.borrow().as_ref().is_none_or(|pressure| pressure.is_recovering);
-        let late = self.lobby.refuse_late(is_recovering, &inward.preparer.tuning, Instant::now().into_std());
-        let refusal = Overload::Execution.retry_in(RETRY_AFTER);
-        for some in late.chunks(MAX_REFUSALS) {
-            let refusals = some.iter().inspect(|_| count(&refusal)).map(|hash| (*hash, refusal.clone()));
-            self.stream.send(&Down::Refused(Refused { through: 0, refusals: refusals.collect() }));
         }
     }
 }
@@ -126,7 +108,7 @@ impl Outward {
 impl Inward {
     async fn pass_on(&self, mut batches: mpsc::Receiver<Batch>) {
         let groups = stream::poll_fn(|context| poll_group(&mut batches, context));
-        let prepare = |group| self.preparer.prepare(&self.opened, self.session, group);
+        let prepare = |group| self.preparer.prepare(&self.opened, group);
         let mut prepared = groups.map(prepare).buffered(PREPARING);
         while let Some(Prepared { mut arrival, malformed }) = prepared.next().await {
             let Ok(place) = self.arrivals.reserve().await else { return };
@@ -142,11 +124,11 @@ impl Inward {
 
 fn poll_group(batches: &mut mpsc::Receiver<Batch>, context: &mut Context) -> Poll<Option<Vec<Batch>>> {
     let Some(first) = ready!(batches.poll_recv(context)) else { return Poll::Ready(None) };
-    let (mut size, mut group) = (first.len(), vec![first]);
+    let (mut size, mut group) = (first.sends.len(), vec![first]);
     while size < GROUP
         && let Ok(batch) = batches.try_recv()
     {
-        size += batch.len();
+        size += batch.sends.len();
         group.push(batch);
     }
     Poll::Ready(Some(group))

@@ -1,5 +1,6 @@
 use super::{prepare::GREETING_WAIT, *};
 use crate::{
+    pending::Pending,
     prefetch::Predictor,
     testing::{sign, submission},
     trial::{Docket, Notices},
@@ -25,7 +26,7 @@ type Stream = OrderedStream<Up, Down>;
 fn preparer(trials: Option<Trials>) -> Preparer {
     let scout = flotilla_engine::Engine::serial(Default::default()).scout();
     let predictor = Predictor::new(scout, flotilla_view::View::new(1).census()).into();
-    Preparer { predictor, trials, chain_ids: ChainIds::TEST, tuning: Default::default() }
+    Preparer { predictor, trials, chain_ids: ChainIds::TEST }
 }
 
 struct Rig {
@@ -41,12 +42,11 @@ impl Rig {
     }
 
     fn with_deadline(deadline: Duration) -> Self {
-        let mut preparer = preparer(None);
-        (preparer.tuning.calm.deadline, preparer.tuning.recovering.deadline) = (deadline, deadline);
         let nodes = [specs(Role::Builder, 1), specs(Role::Gateway, 1)].concat();
         let (test, (sequencer, arrivals)) = (TestCluster::new(Default::default(), nodes), mpsc::channel(1));
-        let intake = Arc::new(Intake::new(preparer, sequencer, Alarm::default()));
-        intake.serve(Some(1));
+        let intake = Arc::new(Intake::new(preparer(None), sequencer, Alarm::default()));
+        intake.serve(Some((1, Lobby::with_deadline(deadline).into())));
+        tokio::spawn(intake.clone().sweep());
         let (builder, router) = (test.node("builder-0"), intake.route(Router::new()));
         tokio::spawn(async move { builder.serve(router).await });
         Self { test, intake, arrivals }
@@ -142,7 +142,7 @@ async fn sends_are_refused_at_their_deadline_while_the_execution_thread_stands_s
 
     let drain = async {
         loop {
-            assert!(!rig.arrival(&mut stream).await.iter_mut().any(Pending::take_claim));
+            assert!(!rig.arrival(&mut stream).await.iter().any(Pending::take));
         }
     };
     assert!(timeout(deadline, drain).await.is_err());
@@ -186,8 +186,8 @@ async fn the_state_is_sent_once_for_each_change_and_refusals_to_their_session() 
         matches!(&after(&|| rig.intake.report(halted.clone())).await[..], [Down::State(it)] if *it == halted)
     );
     let refuse = || {
-        let pending = crate::testing::pending(0, 0, 1, std::time::Instant::now());
-        rig.intake.refuse(1, 7, vec![(pending, Refusal::NonceTaken)])
+        let (hash, sessions) = (TxHash::ZERO, smallvec::smallvec![1]);
+        rig.intake.refuse(1, vec![Dismissal { hash, sessions, refusal: Refusal::NonceTaken, through: 7 }])
     };
     assert!(matches!(&after(&refuse).await[..], [Down::Refused(Refused { through: 7, .. })]));
 }
@@ -199,7 +199,7 @@ async fn a_stream_waits_for_its_epoch_and_breaks_when_that_ends() {
     let transactions = vec![submission(&sign(0, 0, Default::default(), 1))];
     early.send(&Up::Batch { counted_at: None, transactions });
     assert!(timeout(Duration::from_millis(300), rig.arrival(&mut early)).await.is_err());
-    rig.intake.serve(Some(2));
+    rig.intake.serve(Some((2, Lobby::with_deadline(LONG).into())));
     assert_eq!(timeout(LONG, rig.arrival(&mut early)).await.unwrap().len(), 1);
     rig.intake.serve(None);
     timeout(LONG, async { while !matches!(early.signal().await, Signal::Broken(_)) {} }).await.unwrap();
@@ -220,10 +220,11 @@ async fn a_copy_that_comes_before_another_gateway_names_it_is_tried_too() {
     let transactions = [&poison, &other].map(submission);
     let early = async {
         preparer.greet(&opened, 1, Vec::new());
-        let claims =
-            Lobby::default().enter(&transactions, Duration::ZERO, &preparer.tuning, opened.at.into_std());
-        let batch = transactions.into_iter().zip(claims).collect();
-        let mut arrival = preparer.prepare(&opened, 1, vec![batch]).await.arrival;
+        let (arrived, sends) =
+            (opened.at.into_std(), transactions.iter().map(|it| (it.hash, Duration::ZERO)));
+        let claims = Lobby::with_deadline(LONG).enter(1, sends, Duration::ZERO, arrived);
+        let batch = prepare::Batch { sends: transactions.into_iter().zip(claims).collect(), arrived };
+        let mut arrival = preparer.prepare(&opened, vec![batch]).await.arrival;
         preparer.hold_suspects(&mut arrival);
         arrival.transactions
     };

@@ -32,11 +32,13 @@ impl Pool {
     pub fn form_convoy(&mut self, lane: Lane, leader: Ticket, followers: Vec<Ticket>, keys: usize) {
         assert!(keys > 0, "nothing would end the wait");
         for ticket in followers.iter().chain([&leader]) {
-            let wait = &mut self.queues.get_mut(&ticket.sender).expect("it has just been seated").wait;
-            match wait {
+            let senders = self.queues.len();
+            let queue = self.queues.get_mut(&ticket.sender).expect("it has just been seated");
+            match &mut queue.wait {
                 Wait::Keys(left, _) if *ticket == leader => *left = keys,
-                _ => *wait = Wait::Convoy,
+                wait => *wait = Wait::Convoy,
             }
+            queue.note_wait(senders);
         }
         let earlier = self.convoys.insert(lane, Convoy { leader, followers });
         earlier.into_iter().flat_map(|convoy| convoy.followers).for_each(|ticket| self.resume(ticket));

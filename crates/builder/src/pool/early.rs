@@ -26,6 +26,7 @@ pub(super) struct Early {
 impl Early {
     pub fn count(&mut self, pending: &mut Pending) {
         self.transactions += usize::from(!std::mem::replace(&mut pending.came_early, true));
+        pending.stop_clock();
     }
 
     pub fn add(&mut self, sender: Sender, bytes: usize) {

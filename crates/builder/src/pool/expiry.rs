@@ -37,6 +37,7 @@ impl Pool {
     }
 
     fn remove(&mut self, sender: Sender, nonce: u64, now: Instant) -> Option<Pending> {
+        let senders = self.queues.len();
         let queue = self.queues.get_mut(&sender)?;
         let place = queue.search(nonce).expect("an expiry goes with its transaction");
         let removed = queue.transactions.remove(place)?;
@@ -47,14 +48,15 @@ impl Pool {
                 self.early.resize(sender, held, *held - removed.bytes());
                 since = now;
             }
-            Wait::Keys(..) | Wait::Redo | Wait::Convoy | Wait::Refusal => {}
+            Wait::Keys(..) | Wait::Redo | Wait::Convoy => {}
         }
         match queue.transactions.front_mut() {
             None => _ = self.unseat(ticket),
             Some(next) if place == 0 => {
                 next.postpone(since);
-                if !matches!(queue.wait, Wait::Turn(_)) {
-                    self.resume(ticket);
+                match queue.wait {
+                    Wait::Turn(_) => queue.note_wait(senders),
+                    _ => self.resume(ticket),
                 }
             }
             Some(_) => {}
@@ -92,7 +94,7 @@ mod tests {
             copy.expires_at_ms = expires_at_ms;
             pool.insert(copy).unwrap();
         }
-        assert_eq!(pool.evict_all()[0].sessions[..], [2, 1, 3, 4]);
+        assert_eq!(pool.evict_all()[0].sessions()[..], [2, 1, 3, 4]);
     }
 
     #[test]

@@ -1,19 +1,12 @@
-//! The deadline. It holds whatever a transaction waits for, except an earlier nonce: a sender whose first transaction is
-//! past it gets no turn, and the next sweep removes it. So no estimate decides when an outcome comes.
+//! The pool's part in the [deadline](crate::lobby): it says what each sender waits for, and drops what has been refused.
 
 use super::{Pool, Queue, Ticket, Wait};
-use crate::pending::Pending;
-use std::{
-    collections::VecDeque,
-    ops::RangeInclusive,
-    time::{Duration, Instant},
+use crate::{
+    lobby::Delay,
+    pending::{Pending, Sender},
 };
+use std::{collections::VecDeque, time::Duration};
 
-/// Every sender is looked at this often. No line is in order of age, since those that come back with their keys or from
-/// another line join it late.
-const SWEEP: Duration = Duration::from_millis(5);
-/// A large pool stretches that, to keep the cost to a few percent.
-const SWEEP_PER_SENDER: Duration = Duration::from_nanos(500);
 /// A transaction that has needed more rounds of fetching than this is late of its own making, and not a shard's.
 const USUAL_FETCH_ROUNDS: usize = 8;
 /// A long call gets this much longer while the pool has few senders. Nothing then queues between
@@ -21,96 +14,79 @@ const USUAL_FETCH_ROUNDS: usize = 8;
 const GRACE: Duration = Duration::from_millis(300);
 const FEW_SENDERS: usize = 32;
 
-#[derive(Default)]
-pub(super) struct Deadline {
-    grace: Duration,
-    /// Whoever has waited since then is past it.
-    cutoff: Option<Instant>,
-    next_sweep: Option<Instant>,
-    /// No sender's first transaction has waited since before this. While the pool keeps up, that spares most sweeps.
-    oldest: Option<Instant>,
-    /// Whoever has waited since one of these times is not refused.
-    pub spared: Option<RangeInclusive<Instant>>,
+impl Queue {
+    fn place_of_refused(&self, nonce: u64) -> Option<usize> {
+        self.search(nonce).ok().filter(|place| self.transactions[*place].is_refused())
+    }
+
+    /// Tells the lobby what its first transaction waits for, in a pool of so many `senders`.
+    pub(super) fn note_wait(&mut self, senders: usize) {
+        let first = &mut self.transactions[0];
+        first.grace = if first.is_long && senders <= FEW_SENDERS { GRACE } else { Duration::ZERO };
+        first.wait(match self.wait {
+            Wait::Redo => Delay::Redo,
+            Wait::Convoy => Delay::Chase,
+            _ if is_chasing(first) => Delay::Chase,
+            Wait::Keys(_, asked) => Delay::Shard(asked),
+            Wait::Turn(_) | Wait::Nonce(_) => Delay::Turn,
+        });
+    }
 }
 
-/// What kept a sender waiting until its deadline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Delay {
-    Turn,
-    Shard,
-    /// Cold keys that follow from each other.
-    Chase,
-    Redo,
-}
-
-impl Deadline {
-    pub fn note(&mut self, pending: &Pending) {
-        self.oldest = Some(self.oldest.map_or(pending.since, |oldest| oldest.min(pending.since)));
-    }
-
-    pub fn has_passed(&self, pending: &Pending) -> bool {
-        let has_grace = |cutoff| pending.is_long && pending.since + self.grace > cutoff;
-        self.cutoff.is_some_and(|cutoff| pending.since <= cutoff && !has_grace(cutoff))
-            && !self.spared.as_ref().is_some_and(|spared| spared.contains(&pending.since))
-    }
-
-    fn delay(&self, queue: &Queue, now: Instant) -> Option<Delay> {
-        let first = &queue.transactions[0];
-        match queue.wait {
-            Wait::Nonce(_) => None,
-            Wait::Turn(_) | Wait::Keys(..) | Wait::Redo | Wait::Convoy if !self.has_passed(first) => None,
-            Wait::Redo => Some(Delay::Redo),
-            Wait::Convoy => Some(Delay::Chase),
-            _ if first.rounds() > USUAL_FETCH_ROUNDS => Some(Delay::Chase),
-            // A shard is to blame only for most of the wait.
-            Wait::Keys(_, asked) if now - asked >= asked - first.since => Some(Delay::Shard),
-            Wait::Turn(_) | Wait::Keys(..) | Wait::Refusal => Some(Delay::Turn),
-        }
-    }
+pub fn is_chasing(pending: &Pending) -> bool {
+    pending.rounds() > USUAL_FETCH_ROUNDS
 }
 
 impl Pool {
-    /// From now on, nothing that has waited since `cutoff` is offered. If a sweep is due, it removes each such sender's
-    /// transactions.
-    pub fn evict_late(&mut self, cutoff: Instant, now: Instant) -> Vec<(Delay, VecDeque<Pending>)> {
-        self.deadline.cutoff = Some(cutoff);
-        self.deadline.grace = if self.queues.len() <= FEW_SENDERS { GRACE } else { Duration::ZERO };
-        if self.deadline.next_sweep.is_some_and(|next| now < next) {
-            return Vec::new();
-        }
-        self.deadline.next_sweep = Some(now + SWEEP + SWEEP_PER_SENDER * self.queues.len() as u32);
-        let is_spared = |since| self.deadline.spared.as_ref().is_some_and(|spared| spared.contains(&since));
-        if self
-            .deadline
-            .oldest
-            .is_none_or(|oldest| oldest > cutoff || (is_spared(oldest) && is_spared(cutoff)))
-        {
-            return Vec::new();
-        }
-        let mut oldest = None::<Instant>;
-        let late = self.choose(|queue| {
-            let delay = self.deadline.delay(queue, now);
-            if delay.is_none() && !matches!(queue.wait, Wait::Nonce(_)) {
-                oldest = oldest.into_iter().chain([queue.transactions[0].since]).min();
+    pub fn is_refused(&self, sender: Sender, nonce: u64) -> bool {
+        self.queues.get(&sender).and_then(|queue| queue.place_of_refused(nonce)).is_some()
+    }
+
+    /// If the lobby has refused that nonce, removes it and the sender's later ones, which could not run without it.
+    pub fn evict_refused(&mut self, sender: Sender, nonce: u64) -> VecDeque<Pending> {
+        let Some(queue) = self.queues.get_mut(&sender) else { return VecDeque::new() };
+        let place = match queue.place_of_refused(nonce) {
+            None => return VecDeque::new(),
+            Some(0) => {
+                let number = queue.ticket;
+                return self.evict(Ticket { number, sender });
             }
-            delay
-        });
-        self.deadline.oldest = oldest;
-        late.into_iter().map(|(ticket, delay)| (delay, self.evict(ticket))).collect()
+            Some(place) => place,
+        };
+        let evicted = queue.transactions.split_off(place);
+        match &mut queue.wait {
+            Wait::Turn(line) => self.lines.leave(*line, evicted.len()),
+            Wait::Nonce(held) => {
+                self.early.resize(sender, held, *held - evicted.iter().map(Pending::bytes).sum::<usize>())
+            }
+            Wait::Keys(..) | Wait::Redo | Wait::Convoy => {}
+        }
+        evicted.iter().for_each(|pending| self.forget(pending));
+        evicted
     }
 
     /// Removes all that wait for anything but an earlier nonce.
     pub fn evict_all_but_early(&mut self) -> Vec<Pending> {
-        let chosen = self.choose(|queue| (!matches!(queue.wait, Wait::Nonce(_))).then_some(()));
-        chosen.into_iter().flat_map(|(ticket, ())| self.evict(ticket)).collect()
+        let waiting = self.queues.iter().filter(|(_, queue)| !matches!(queue.wait, Wait::Nonce(_)));
+        let mut tickets =
+            Vec::from_iter(waiting.map(|(&sender, queue)| Ticket { number: queue.ticket, sender }));
+        tickets.sort_unstable();
+        tickets.into_iter().flat_map(|ticket| self.evict(ticket)).collect()
     }
 
-    fn choose<T>(&self, mut pick: impl FnMut(&Queue) -> Option<T>) -> Vec<(Ticket, T)> {
-        let mut chosen =
-            Vec::from_iter(self.queues.iter().filter_map(|(&sender, queue)| {
-                Some((Ticket { number: queue.ticket, sender }, pick(queue)?))
-            }));
-        chosen.sort_unstable_by_key(|(ticket, _)| *ticket);
-        chosen
+    /// Has a lobby refuse those that have waited since `cutoff`, and removes them.
+    #[cfg(test)]
+    pub fn evict_late(
+        &mut self,
+        cutoff: std::time::Instant,
+        now: std::time::Instant,
+    ) -> Vec<(flotilla_protocol::Overload, VecDeque<Pending>)> {
+        let lobby = crate::lobby::Lobby::with_deadline(now - cutoff);
+        let waiting = self.queues.values().flat_map(|queue| &queue.transactions);
+        lobby.watch(waiting.filter(|it| it.since <= cutoff).flat_map(|it| &it.claims), cutoff);
+        lobby.refuse_late(now);
+        let mut gaps = lobby.take_gaps();
+        gaps.sort_by_key(|gap| self.queues[&gap.sender].ticket);
+        gaps.into_iter().map(|gap| (gap.reason, self.evict_refused(gap.sender, gap.nonce))).collect()
     }
 }

@@ -123,6 +123,7 @@ struct Rig {
     misses: HashMap<Address, u8>,
     /// The place of each transaction in flight.
     places: HashMap<Address, Place>,
+    gateway_of: HashMap<Address, usize>,
     served_by_gateway: [usize; GATEWAYS],
     template: Transaction,
     senders: u64,
@@ -149,6 +150,7 @@ impl Rig {
             waiters: Vec::new(),
             misses: HashMap::default(),
             places: HashMap::default(),
+            gateway_of: HashMap::default(),
             served_by_gateway: [0; GATEWAYS],
             template: Transaction::clone(&sign(1, 0, Address::ZERO, 0)),
             senders: 0,
@@ -166,8 +168,10 @@ impl Rig {
             self.execute(&sources, &mut tallies);
             self.now += FRAME;
             for (pending, was_served) in self.answers.pop_front().unwrap() {
-                let (gateway, place) =
-                    (pending.sessions[0] as usize, self.places.remove(&pending.sender().signer));
+                let (gateway, place) = (
+                    self.gateway_of.remove(&pending.sender().signer).unwrap(),
+                    self.places.remove(&pending.sender().signer),
+                );
                 self.gateways[gateway].release(place.unwrap(), was_served.then_some(self.now));
                 self.served_by_gateway[gateway] += usize::from(was_served);
             }
@@ -201,6 +205,7 @@ impl Rig {
             let mut signer = Address::from(U160::from(self.senders));
             signer[0] = number as u8;
             self.places.insert(signer, place);
+            self.gateway_of.insert(signer, gateway);
             let transaction = Transaction { signer, ..self.template.clone() };
             let mut pending = Pending::new(transaction.into(), gateway as u64, self.now);
             (pending.lane, pending.gas_limit) = (lane, source.gas);
@@ -242,6 +247,7 @@ impl Rig {
         let waiters = settled.missing.into_iter().map(|(ticket, _)| ticket).collect();
         std::mem::replace(&mut self.waiters, waiters).into_iter().for_each(|ticket| self.pool.answer(ticket));
         let late = late.into_iter().flat_map(|it| it.1).chain(settled.shed.into_iter().flat_map(|it| it.1));
+        let late = late.chain(settled.late.into_iter().flatten());
         let included = settled.included.into_iter().map(|it| (it, true));
         let answers: Vec<_> = included.chain(late.map(|it| (it, false))).collect();
         for (pending, was_served) in &answers {

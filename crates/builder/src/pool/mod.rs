@@ -17,10 +17,13 @@ mod redo;
 #[cfg(test)]
 mod tests;
 
-pub use late::Delay;
+pub use late::is_chasing;
 pub use offer::{FRAME_TRANSACTIONS, MAX_FETCH_ROUNDS, Offer};
 
-use crate::pending::{Pending, Sender};
+use crate::{
+    lobby::Delay,
+    pending::{Pending, Sender},
+};
 use alloy_primitives::Address;
 use flotilla_lanes::{Lines, Tuning};
 use flotilla_protocol::{
@@ -59,8 +62,6 @@ enum Wait {
     Nonce(usize),
     Redo,
     Convoy,
-    /// Its turn came after its deadline.
-    Refusal,
 }
 
 struct Queue {
@@ -96,7 +97,6 @@ pub struct Pool {
     expiries: expiry::Expiries,
     /// The [network's](crate::clock), as of this step. It judges expiries.
     pub time: std::time::Duration,
-    deadline: late::Deadline,
     fits: fit::Fits,
     /// Emptied queues. The allocator would give memory that another core has just freed.
     spare: Vec<VecDeque<Pending>>,
@@ -127,7 +127,6 @@ impl Pool {
             early: Default::default(),
             expiries: Default::default(),
             time: Default::default(),
-            deadline: Default::default(),
             fits: Default::default(),
             spare: Vec::new(),
             offers: 0,
@@ -198,7 +197,6 @@ impl Pool {
     pub fn insert(&mut self, mut pending: Pending) -> Result<(), Pending> {
         self.number(&mut pending);
         pending.came_early = false;
-        self.deadline.note(&pending);
         let (sender, bytes) = (pending.sender(), pending.bytes());
         self.lines.arrive(pending.lane, pending.gas_limit.into());
         match self.queues.get_mut(&sender) {
@@ -219,6 +217,13 @@ impl Pool {
                 }
                 Err(place) => {
                     self.expiries.add(&pending);
+                    // It cannot begin while a long call runs.
+                    match place > 0 && queue.transactions[0].is_long {
+                        true => pending.stop_clock(),
+                        false => {
+                            pending.wait(if queue.wait == Wait::Redo { Delay::Redo } else { Delay::Turn })
+                        }
+                    }
                     queue.transactions.insert(place, pending);
                     if let Wait::Nonce(held) = &mut queue.wait {
                         self.early.resize(sender, held, *held + bytes);
@@ -279,11 +284,13 @@ impl Pool {
 
     /// Has such a sender wait for another key instead.
     pub fn skip_turn(&mut self, ticket: Ticket, now: Instant) {
+        let senders = self.queues.len();
         let queue = self.queues.get_mut(&ticket.sender).filter(|queue| queue.ticket == ticket.number);
-        let Some(Queue { transactions, wait, .. }) = queue else { return };
-        assert!(matches!(wait, Wait::Keys(1, _)), "it would lose an answer");
-        *wait = Wait::Keys(1, now);
-        transactions[0].skipped_turns = transactions[0].skipped_turns.saturating_add(1);
+        let Some(queue) = queue else { return };
+        assert!(matches!(queue.wait, Wait::Keys(1, _)), "it would lose an answer");
+        queue.wait = Wait::Keys(1, now);
+        queue.transactions[0].skipped_turns = queue.transactions[0].skipped_turns.saturating_add(1);
+        queue.note_wait(senders);
     }
 
     /// Removes all of a sender's transactions, since none could run without the first.
@@ -332,8 +339,9 @@ impl Pool {
 
     fn seat(&mut self, sender: Sender, transactions: VecDeque<Pending>, wait: Wait) -> Ticket {
         self.tickets += 1;
-        self.deadline.note(&transactions[0]);
-        let seated = self.queues.insert(sender, Queue { transactions, ticket: self.tickets, wait });
+        let mut queue = Queue { transactions, ticket: self.tickets, wait };
+        queue.note_wait(self.queues.len() + 1);
+        let seated = self.queues.insert(sender, queue);
         assert!(seated.is_none(), "a sender has one queue");
         Ticket { number: self.tickets, sender }
     }
@@ -346,7 +354,7 @@ impl Pool {
         match queue.wait {
             Wait::Turn(line) => self.lines.leave(line, queue.transactions.len()),
             Wait::Nonce(bytes) => self.early.remove(ticket.sender, bytes),
-            Wait::Keys(..) | Wait::Redo | Wait::Convoy | Wait::Refusal => {}
+            Wait::Keys(..) | Wait::Redo | Wait::Convoy => {}
         }
         Some(queue.transactions)
     }

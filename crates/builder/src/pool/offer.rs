@@ -3,8 +3,10 @@
 use super::{EARLY_NONCE_WAIT, Pool, Senders, Ticket, Wait, fit::Share};
 use crate::{
     assembler::identity,
+    lobby::Delay,
     pending::{Pending, Sender},
 };
+use alloy_primitives::TxHash;
 use flotilla_engine::LeftOut;
 use flotilla_lanes::LONG_GAS;
 use flotilla_protocol::{
@@ -68,6 +70,8 @@ pub struct Settled {
     pub refused: Vec<(Pending, Refusal)>,
     /// Those refused for load, each sender's from the first of them on.
     pub shed: Vec<(Overload, VecDeque<Pending>)>,
+    /// Likewise those whose turn came after their deadline.
+    pub late: Vec<VecDeque<Pending>>,
     /// Each ticket waits for one [answer](Pool::answer) for each key.
     pub missing: Vec<(Ticket, Vec<ChainKey>)>,
     /// Keys for transactions that wait behind another of their sender's.
@@ -81,6 +85,11 @@ impl Offer {
 
     pub fn strands(&self) -> impl Iterator<Item = impl Hash> {
         self.turns.iter().map(|turn| turn.queue[0].strand())
+    }
+
+    pub fn priority_calls(&self) -> Vec<TxHash> {
+        let offered = self.turns.iter().flat_map(|turn| turn.queue.iter().take(turn.offered));
+        offered.filter(|it| it.lane == Lane::PRIORITY).map(|it| it.transaction.hash).collect()
     }
 
     fn is_full(&self) -> bool {
@@ -175,7 +184,10 @@ impl Pool {
             {
                 return;
             }
-            offer.bytes += pending.size as usize + COPY_BYTES * pending.sessions.len().saturating_sub(1);
+            if !pending.take() {
+                return;
+            }
+            offer.bytes += pending.size as usize + COPY_BYTES * (pending.claims.len() - 1);
             offer.gas = offer.gas.saturating_sub(pending.gas_limit.into());
             offer.len += 1;
             offer.turns[number].offered += 1;
@@ -210,6 +222,7 @@ impl Pool {
                             LeftOut::Missing(keys) if obstacle.is_some() => settled.needed_later.extend(keys),
                             verdict => _ = obstacle.get_or_insert(verdict),
                         }
+                        turn.queue[kept].wait(Delay::Turn);
                         kept += 1;
                         continue;
                     }
@@ -230,8 +243,8 @@ impl Pool {
             if obstacle == Some(LeftOut::NoRoom) && turn.is_fitted {
                 share.cut += kept;
             }
-            if obstacle == Some(LeftOut::Running) {
-                turn.queue[0].is_long = true;
+            if obstacle == Some(LeftOut::Running) && !std::mem::replace(&mut turn.queue[0].is_long, true) {
+                turn.queue.iter_mut().skip(1).for_each(Pending::stop_clock);
             }
             // Long calls that queue for the engine's other threads are a backlog too, though one alone is not.
             let is_underway = obstacle == Some(LeftOut::Running)
@@ -309,7 +322,11 @@ impl Pool {
                     self.forget(&expired);
                     settled.refused.push((expired, Refusal::Expired));
                 }
-                if !queue.is_empty() {
+                queue.iter_mut().take(1).filter(|it| it.is_stopped()).for_each(|it| it.postpone(now));
+                if queue.front().is_some_and(Pending::is_late) {
+                    queue.iter().for_each(|pending| self.forget(pending));
+                    settled.late.push(queue);
+                } else if !queue.is_empty() {
                     let (ticket, line) = self.line_up(sender, queue);
                     line.continuing.push_back(ticket);
                 }

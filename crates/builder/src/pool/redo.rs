@@ -9,7 +9,6 @@ use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
     sync::Arc,
-    time::Instant,
 };
 
 #[derive(Default)]
@@ -59,33 +58,33 @@ impl Pool {
         }
     }
 
+    /// At most so many transactions wait for the redo.
+    pub fn behind_redo(&self) -> usize {
+        if self.redo.parked.is_empty() {
+            0
+        } else {
+            self.len.saturating_sub(self.runnable() + self.came_early())
+        }
+    }
+
     /// Removes the transactions of the senders that wait for the redo.
     pub fn evict_behind_redo(&mut self) -> Vec<Pending> {
         let parked = std::mem::take(&mut self.redo.parked);
         parked.into_iter().flat_map(|Reverse((_, ticket))| self.evict(ticket)).collect()
     }
 
-    /// Lifts the deadline of all that have waited since `through` or longer. That lasts until they have waited since `limit`.
-    pub fn spare(&mut self, limit: Instant, through: Option<Instant>) {
-        let before = self.deadline.spared.take().map(|spared| *spared.end());
-        self.deadline.spared = before.max(through).map(|through| limit..=through).filter(|it| !it.is_empty());
-    }
-
     pub(super) fn waits_for_redo(&self, pending: &Pending) -> bool {
         self.redo.until(pending) > self.redo.cursor
     }
 
-    /// The transactions of a sender whose turn has come, unless it must wait for the redo or is past its deadline.
+    /// The transactions of a sender whose turn has come, unless it must wait for the redo.
     pub(super) fn take_turn(&mut self, ticket: Ticket) -> Option<VecDeque<Pending>> {
         let transactions = self.unseat(ticket)?;
         let until = self.redo.until(&transactions[0]);
-        if until > self.redo.cursor {
-            self.park(ticket.sender, transactions, until);
-        } else if self.deadline.has_passed(&transactions[0]) {
-            self.seat(ticket.sender, transactions, Wait::Refusal);
-        } else {
+        if until <= self.redo.cursor {
             return Some(transactions);
         }
+        self.park(ticket.sender, transactions, until);
         None
     }
 

@@ -58,14 +58,16 @@ fn a_frame_ends_before_its_copies_are_too_many_for_an_entry_of_the_log() {
     let (now, mut pool) = (Instant::now(), Pool::default());
     for nonce in 0..500 {
         let mut sent = pending(1, nonce, 0, now);
-        sent.sessions = (0..400).map(|gateway| u64::MAX - gateway).collect();
+        let copy = |gateway| crate::lobby::Claim::loose(sent.transaction.hash, u64::MAX - gateway, now);
+        sent.claims = (0..400).map(copy).collect();
         pool.insert(sent).unwrap();
     }
     let mut origins = flotilla_protocol::Origins::default();
     turn(&mut pool, now, |_| None)
         .included
         .iter()
-        .for_each(|it| origins.push(it.sessions[0], &it.sessions[1..]));
+        .map(Pending::sessions)
+        .for_each(|it| origins.push(it[0], &it[1..]));
     let bytes = flotilla_protocol::codec::encoded_len(&origins);
     assert!((300_000..800_000).contains(&bytes), "they take {bytes} bytes of an entry's 1 MiB");
 }
@@ -143,10 +145,9 @@ fn a_wait_for_a_redo_ends_at_the_deadline_however_near_the_redo_is() {
     assert!(turn(&mut pool, start, |_| None).included.is_empty());
     expect(&late(&mut pool, start - MS, start + 1_699 * MS), &[]);
     pool.redo_reached(300);
-    expect(&late(&mut pool, start, start + 1_700 * MS), &[]);
-    expect(&turn(&mut pool, start + 1_700 * MS, |_| None).included, &[]);
-    let late = pool.evict_late(start, start + 1_710 * MS);
-    assert!(late.iter().map(|(delay, _)| *delay).eq([Delay::Redo, Delay::Redo, Delay::Turn]), "{late:?}");
+    let late = pool.evict_late(start, start + 1_700 * MS);
+    let reasons = [Overload::RedoStalled, Overload::RedoStalled, Overload::Execution];
+    assert!(late.iter().map(|(reason, _)| *reason).eq(reasons), "{late:?}");
 }
 
 #[test]
@@ -164,8 +165,8 @@ fn a_chase_of_cold_keys_ends_at_the_deadline_or_its_last_round_whatever_its_gas(
             }
             (shed.pop().map(|(reason, _)| reason), pool.evict_late(now, now).pop().map(|(delay, _)| delay))
         };
-        assert_eq!(chase(1), (None, Some(Delay::Shard)));
-        assert_eq!(chase(MAX_FETCH_ROUNDS), (None, Some(Delay::Chase)));
+        assert_eq!(chase(1), (None, Some(Overload::ShardUnavailable)));
+        assert_eq!(chase(MAX_FETCH_ROUNDS), (None, Some(Overload::ColdReads)));
         assert_eq!(chase(MAX_FETCH_ROUNDS + 1), (Some(Overload::ColdReads), None));
     }
 }
@@ -322,7 +323,7 @@ fn a_copy_joins_its_original_even_when_nothing_else_is_taken() {
     let rival = Pending::new(crate::testing::sign(1, 0, Address::ZERO, 1), 8, now);
     assert!(pool.insert(rival).is_err());
     let refused = turn(&mut pool, now, |_| Some(LeftOut::Panicked)).refused;
-    assert!(matches!(&refused[..], [(only, Refusal::Poisonous)] if only.sessions[..] == [0, 7]));
+    assert!(matches!(&refused[..], [(only, Refusal::Poisonous)] if only.sessions()[..] == [0, 7]));
 }
 
 #[test]

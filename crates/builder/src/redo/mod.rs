@@ -9,7 +9,6 @@
 mod chunk;
 mod cost;
 mod fees;
-mod forecast;
 mod halfway;
 mod kept;
 mod lent;
@@ -27,7 +26,6 @@ mod tests;
 pub use chunk::{Chunk, Source};
 pub use cost::TIME_BUDGET;
 pub use fees::FeeRecipient;
-pub use forecast::Forecast;
 pub use halfway::Halfway;
 pub use kept::{Keepsake, Kept};
 pub use lent::{Lent, Returned};

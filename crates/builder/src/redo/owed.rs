@@ -7,7 +7,7 @@ use super::{
     FeeRecipient, RedoStart, Slots, Survey,
     survey::{Part, fingerprint},
 };
-use crate::{budget::Reserve, pending::Pending};
+use crate::{budget::Reserve, pending::Sender};
 use alloy_primitives::Address;
 use flotilla_protocol::{
     Chain, ChainIds, FrameHash, KeyStart, MAX_CODE_BYTES, RedoSource, Slot, StateReader, Transaction,
@@ -226,9 +226,8 @@ impl OwedKeys {
         self.sends_of(signer).map(|sends| sends.until).chain(fees).max().unwrap_or(0)
     }
 
-    /// Whether the redo may have this very transaction, at `cursor` or later.
-    pub fn may_include(&self, pending: &Pending, start: KeyStart, cursor: u64) -> bool {
-        let sender = pending.sender();
+    /// Whether the redo may have a transaction with this nonce, at `cursor` or later.
+    pub fn may_include(&self, (sender, nonce): (Sender, u64), start: KeyStart, cursor: u64) -> bool {
         // Frames do not list nonce keys, but each use of one writes its word. Before rules 6 none did.
         let is_key_unused = || {
             sender.is_keyed()
@@ -237,7 +236,7 @@ impl OwedKeys {
                 && cursor >= self.until(&(sender.home, sender.nonce_leaf())).written
         };
         self.sends_of(sender.signer)
-            .any(|it| it.home == sender.home && pending.nonce <= it.highest_nonce && cursor < it.until)
+            .any(|it| it.home == sender.home && nonce <= it.highest_nonce && cursor < it.until)
             && !is_key_unused()
     }
 

@@ -142,10 +142,6 @@ impl RedoQueue {
         !self.halfway.is_boundary(self.place_after(0))
     }
 
-    pub fn left(&self) -> u64 {
-        self.total - self.cursor()
-    }
-
     pub fn is_finished(&self) -> bool {
         self.items.is_empty() && self.unloaded == 0 && self.loans.is_empty()
     }

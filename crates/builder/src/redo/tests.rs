@@ -192,14 +192,13 @@ fn a_refusal_waits_for_no_revoked_transaction_of_another_nonce_key() {
         let mut bench = Bench::new();
         bench.take_over();
         bench.abandon_for(&first, &frames);
-        bench.handle(Input::Run(RunNews::LogHasRoom(false)));
-        bench.submit([&owed, &competing, &other]);
+        bench.set_aside([&owed, &competing, &other]);
         assert_eq!(bench.refused, released);
     }
 }
 
 #[test]
-fn a_refusal_for_load_waits_for_a_redo_only_if_it_may_be_of_a_revoked_transaction() {
+fn a_refusal_for_cause_waits_for_a_redo_only_if_it_may_be_of_a_revoked_transaction() {
     let [payer, bystander, payee] = USERS;
     let owed = sign(payer, 0, address(payee), PLENTY);
     let (next, unrelated) = (sign(payer, 1, address(payee), 1), sign(bystander, 0, address(payee), 1));
@@ -207,14 +206,11 @@ fn a_refusal_for_load_waits_for_a_redo_only_if_it_may_be_of_a_revoked_transactio
     let mut bench = Bench::new();
     bench.take_over();
     bench.reorg(1);
-    bench.handle(Input::Run(RunNews::LogHasRoom(false)));
-    let transactions = [&owed, &next, &unrelated].map(|it| Pending::new(it.clone(), 0, bench.now)).into();
-    bench.handle(Input::Submitted { epoch: 1, transactions });
+    bench.set_aside([&owed, &next, &unrelated]);
     assert!(bench.refused.is_empty());
 
     bench.owe(&owed);
     assert_eq!(bench.refused, [next.hash, unrelated.hash]);
-    bench.handle(Input::Run(RunNews::LogHasRoom(true)));
     bench.load(&owed);
     assert_eq!((bench.executed, bench.refused), (vec![owed.hash], vec![next.hash, unrelated.hash]));
 }
@@ -354,8 +350,7 @@ fn sends_are_refused_while_a_competing_transaction_waits_for_a_dead_shard() {
     bench.submit([&send, &first]);
     bench.wait(3);
     assert_eq!((bench.executed, bench.refused), (vec![], vec![send.hash, first.hash]));
-    assert_eq!(bench.refusals[1], Refusal::AwaitsRedo, "`first` will yet execute");
-    assert!(matches!(bench.refusals[0], Refusal::Overloaded { reason: Overload::RedoStalled, .. }));
+    assert_eq!(bench.refusals, vec![Overload::RedoStalled.retry_in(Duration::from_secs(1)); 2]);
 }
 
 #[test]
@@ -434,9 +429,7 @@ fn a_refusal_that_has_not_gone_out_is_withdrawn_when_a_copy_is_taken() {
     let mut bench = Bench::new();
     bench.take_over();
     bench.reorg(1);
-    bench.handle(Input::Run(RunNews::LogHasRoom(false)));
-    bench.submit([&send]);
-    bench.handle(Input::Run(RunNews::LogHasRoom(true)));
+    bench.set_aside([&send]);
     bench.submit([&send]);
     bench.owe(&owed);
     assert_eq!((bench.executed, bench.refused), (vec![send.hash], vec![]));

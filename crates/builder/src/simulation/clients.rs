@@ -1,11 +1,11 @@
 //! Users, and gateways that keep the rules of `rpc::builder`.
 
 use super::{log::Log, process::Process};
-use crate::{pending::Pending, sequencer::Input, testing};
+use crate::{lobby::Dismissal, pending::Pending, sequencer::Input, testing};
 use alloy_primitives::{Address, Bytes, TxHash, U256, bytes};
 use flotilla_machine::MemoryState;
 use flotilla_protocol::{
-    Epoch, LogIndex, Refusal, Transaction,
+    Epoch, Refusal, Transaction,
     genesis::{Genesis, GenesisAccount},
 };
 use rand::{RngExt, rngs::StdRng};
@@ -122,8 +122,7 @@ impl Clients {
         builder.submitted.push(Input::Submitted { epoch: lease.epoch, transactions });
     }
 
-    pub fn refused(&mut self, log: &Log, through: LogIndex, pending: &Pending, refusal: Refusal) {
-        let hash = pending.transaction.hash;
+    pub fn refused(&mut self, log: &Log, Dismissal { hash, refusal, through, .. }: Dismissal) {
         if log.first_receipts.get(&hash).is_some_and(|index| *index <= through) {
             self.refused_copies += 1;
             return;
@@ -131,7 +130,6 @@ impl Clients {
         let sent = &mut self.sent[self.by_hash[&hash]];
         match refusal {
             Refusal::Overloaded { .. } | Refusal::NonceTooHigh { .. } => sent.given_in = None,
-            Refusal::AwaitsRedo => sent.given_in = None,
             Refusal::NonceTooLow { .. } if sent.is_rivalled => sent.lost_its_nonce = true,
             _ => panic!("a gateway would tell the sender of a good transaction: {refusal}"),
         }

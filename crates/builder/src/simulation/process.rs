@@ -102,7 +102,7 @@ impl Process {
             self.run.as_mut().unwrap().news.push_back(RunNews::Done(done.into()));
         }
         self.sequencer.wait_for_engine();
-        self.sequencer.step(now);
+        self.sequencer.sweep_and_step(now);
         self.take_submissions(now);
         self.sequencer.fetch(now);
         self.perform(log, clients);
@@ -121,7 +121,7 @@ impl Process {
 
     fn take_submissions(&mut self, now: Instant) {
         for input in self.submitted.drain(..) {
-            self.sequencer.handle(input, now);
+            self.sequencer.receive(input, now);
         }
     }
 
@@ -202,10 +202,8 @@ impl Process {
                 }
                 Effect::Publish(job) => self.run.as_mut().unwrap().publish(job, log),
                 Effect::Fetch { window, keys } => self.fetches.push((window, keys)),
-                Effect::Refuse { through, refusals, .. } => {
-                    refusals
-                        .into_iter()
-                        .for_each(|(pending, refusal)| clients.refused(log, through, &pending, refusal));
+                Effect::Refuse { refusals, .. } => {
+                    refusals.into_iter().for_each(|it| clients.refused(log, it))
                 }
                 Effect::Try(_) => unreachable!("no chunk is readied for a trial"),
                 Effect::ReadOwedKeys(_) | Effect::EndTrial | Effect::Report(_) | Effect::Free(_) => {}

@@ -5,7 +5,7 @@ use crate::{
     effect::{Effect, Job},
     executor::Executor,
     head::Head,
-    pool::Delay,
+    lobby::SHED_RETRY,
     redo::LENT_TRANSACTIONS,
     turns::Manner,
 };
@@ -104,6 +104,8 @@ impl Term {
     ) {
         self.follow_redo(head, now);
         self.follow_log(now);
+        self.instruct_lobby(head, now);
+        self.close_gaps();
         self.give_up_waits(head, now);
         self.pool.expire(now);
         match self.next(head, now).zip(self.run.env.clone()) {
@@ -124,11 +126,11 @@ impl Term {
         effects.extend(pressure.map(Effect::Report));
         let refusals = self.release_refusals(head, now);
         if !refusals.is_empty() {
-            effects.push(Effect::Refuse { epoch: self.epoch, through: head.index, refusals });
+            effects.push(Effect::Refuse { epoch: self.epoch, refusals });
         }
     }
 
-    /// Refuses the transactions that have no room, and those whose wait has gone on too long or has no end in sight.
+    /// Refuses the transactions that have no room, and those whose wait has no end in sight.
     fn give_up_waits(&mut self, head: &Head, now: Instant) {
         let is_stalled = self.run.redo.as_ref().is_some_and(|redo| redo.is_stalled(now));
         let is_closed = self.is_closed(head);
@@ -140,7 +142,7 @@ impl Term {
             self.outbox.refuse(expired, Refusal::Expired);
         }
         if head.is_paused() {
-            let refusal = Overload::Paused.retry_in(super::SHED_RETRY);
+            let refusal = Overload::Paused.retry_in(SHED_RETRY);
             self.pool
                 .evict_all()
                 .into_iter()
@@ -153,27 +155,8 @@ impl Term {
             let evicted = self.pool.evict_all();
             self.shed(evicted, Overload::LogFull);
         }
-        if let Some(cutoff) = now.checked_sub(self.deadline(now)) {
-            self.refuse_late(head, cutoff, now);
-        }
         let evicted = self.pool.evict_early_excess(|pending| pending.may_be_funded(&head.view));
         self.shed(evicted, Overload::EarlyNonces);
-    }
-
-    /// The reason is whatever kept each waiting.
-    fn refuse_late(&mut self, head: &Head, cutoff: Instant, now: Instant) {
-        let is_blocked = self.is_blocked_by_redo();
-        for (delay, late) in self.pool.evict_late(cutoff, now) {
-            match delay {
-                Delay::Redo => self.shed(late, Overload::RedoStalled),
-                Delay::Chase => self.shed(late, Overload::ColdReads),
-                Delay::Shard => self.shed(late, Overload::ShardUnavailable),
-                Delay::Turn if is_blocked => self.shed(late, Overload::RedoStalled),
-                Delay::Turn if self.is_closed(head) => self.shed(late, Overload::LogFull),
-                Delay::Turn if head.pace.is_on() => self.shed(late, Overload::Verification),
-                Delay::Turn => self.shed(late, Overload::Execution),
-            }
-        }
     }
 
     pub fn report(&self) {

@@ -14,14 +14,14 @@ use crate::{
     executor::Executor,
     head::Head,
     pending::Pending,
-    pool::{FRAME_TRANSACTIONS, Offer},
+    pool::{FRAME_TRANSACTIONS, Offer, is_chasing},
     redo::FeeRecipient,
     stage::Stage,
     turns::{Done, Entry, Made, Manner, Plan, Summary},
 };
 use flotilla_engine::{LeftOut, Limits, Load, Outcome};
 use flotilla_probe::threshold;
-use flotilla_protocol::{Batch, SlotEnv};
+use flotilla_protocol::{Batch, Overload, SlotEnv};
 use flotilla_view::ChainKey;
 use std::{
     mem::take,
@@ -126,10 +126,12 @@ impl Term {
         }
         let mut offer = Stage::Offer.time(|| self.pool.offer_up_to(most, gas));
         let offered = take(&mut offer.transactions);
+        let preferred = if self.reserving.is_some() { offer.priority_calls() } else { Vec::new() };
         if let Some(engine) = executor.fork().filter(|_| is_for_worker) {
             let plan = Plan {
                 offer: offered,
                 allowed: Default::default(),
+                preferred,
                 lent: None,
                 plain: None,
                 pass: self.pass(limits),
@@ -143,6 +145,7 @@ impl Term {
         }
 
         self.run.redo.iter_mut().for_each(|redo| redo.has_clashed = false);
+        executor.prefer(preferred);
         let limits = Limits { time: FRAME_TIME, ..limits };
         let mut outcome = if self.run.redo.is_none() || self.is_recent(head, &env, now) {
             let passing = self.passing(&head.view);
@@ -242,8 +245,11 @@ impl Term {
     ) {
         let env = self.run.env.clone().expect("no slot is sealed while an offer is out");
         let mut settled = self.pool.settle(offer, left_out, now);
-        let dealt_with =
-            settled.included.len() + settled.refused.len() + settled.shed.len() + settled.missing.len();
+        let dealt_with = settled.included.len()
+            + settled.refused.len()
+            + settled.shed.len()
+            + settled.late.len()
+            + settled.missing.len();
         metrics::counter!("flotilla_builder_cold_misses_total").increment(settled.missing.len() as u64);
         if !passes {
             self.gauge.settled(dealt_with, settled.missing.len(), now);
@@ -264,6 +270,10 @@ impl Term {
             self.outbox.refuse(pending, refusal);
         }
         settled.shed.into_iter().for_each(|(reason, evicted)| self.shed(evicted, reason));
+        for late in settled.late {
+            let reason = if is_chasing(&late[0]) { Overload::ColdReads } else { self.bottleneck(head) };
+            self.shed(late, reason);
+        }
         if !passes && !settled.missing.is_empty() {
             executor.form_convoys(&head.view, &env, &mut self.pool, &mut settled.missing);
         }

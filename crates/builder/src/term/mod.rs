@@ -21,6 +21,7 @@ use crate::{
     effect::{Effect, RunStart},
     executor::Executor,
     head::Head,
+    lobby::{self, Gap, Lobby, SHED_RETRY, Terms},
     outbox::Outbox,
     pending::Pending,
     pool::{Fit, Pool, Ticket},
@@ -34,18 +35,18 @@ use flotilla_machine::exit;
 use flotilla_protocol::{ChainIds, Epoch, Overload, Refusal, Rules, SlotEnv};
 use gait::Gait;
 use pressure::Gauge;
-use redo::Redoing;
-use std::time::{Duration, Instant};
+use redo::{Redoing, may_be_owed};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 /// With this many refusals waiting for the log, no more transactions are read from gateways.
 const MAX_HELD_REFUSALS: usize = 1 << 17;
-/// What clients are told to wait when the pool has given up on their transactions.
-const SHED_RETRY: Duration = Duration::from_secs(1);
-/// The engine keeps a long call's keys still only while that is offered, so its resend must not wait.
-const RESERVING_RETRY: Duration = Duration::from_millis(10);
 
 pub struct Term {
     pub epoch: Epoch,
+    pub lobby: Arc<Lobby>,
     pool: Pool,
     exits: exit::Form,
     chase: Chase,
@@ -136,15 +137,23 @@ impl Term {
         effects: &mut Vec<Effect>,
     ) -> Self {
         assert!(head.tip.env().rules >= Rules::V6, "the log gives no epoch before its cutover");
-        effects.push(Effect::Serve(Some(epoch)));
         let trusted = head.redo.is_some().then_some(head.redo_untouched);
         let mut gauge = Gauge::new(head.tuning, now);
         if epoch > 1 {
             gauge.disturb(now);
             gauge.took_over_at = Some(now);
         }
+        let lobby = Arc::new(Lobby::new(Terms {
+            deadline: gauge.deadline(now),
+            is_recovering: gauge.is_recovering(now),
+            bottleneck: Overload::Execution,
+            reserving: None,
+            through: head.index,
+        }));
+        effects.push(Effect::Serve(Some((epoch, lobby.clone()))));
         Self {
             epoch,
+            lobby,
             pool: Pool::new(gauge.tuning),
             exits: exit::Form::of(&head.params),
             chase: Chase::default(),
@@ -187,14 +196,21 @@ impl Term {
         transactions.into_iter().for_each(|pending| self.consider(head, pending, room));
     }
 
-    fn receive(&mut self, transactions: &mut Vec<Pending>, now: Instant) {
+    fn receive(&mut self, transactions: &mut [Pending], now: Instant) {
         self.gauge.submitted(transactions, now);
-        transactions.retain_mut(Pending::take_claim);
-        for pending in transactions {
-            self.excuse(pending, now);
-            self.pool.number(pending);
-        }
+        self.close_gaps();
+        transactions.iter_mut().for_each(|pending| self.pool.number(pending));
         self.run.retry_at = None;
+    }
+
+    /// Drops what the lobby has refused.
+    fn close_gaps(&mut self) {
+        self.lobby.take_gaps().into_iter().for_each(|gap| self.close_gap(gap));
+    }
+
+    fn close_gap(&mut self, Gap { sender, nonce, reason }: Gap) {
+        let evicted = self.pool.evict_refused(sender, nonce);
+        self.shed(evicted, reason);
     }
 
     fn room(&self, head: &Head) -> Room {
@@ -212,6 +228,9 @@ impl Term {
         pending: Pending,
         Room { closed, slot_gas_limit, curfew, ids }: Room,
     ) {
+        if pending.is_refused() {
+            return;
+        }
         if let Some(held) = self.run.flights.holder_of(&pending) {
             return held.push((pending, None));
         }
@@ -221,7 +240,8 @@ impl Term {
             Err(Overload::Paused.retry_in(SHED_RETRY))
         } else {
             let next_nonce = || pending.sender().next_nonce(head.params.key_start(), &head.view);
-            self.admission.forget_spent(&pending, next_nonce);
+            let is_owed = |nonce| may_be_owed(head, &self.pool, (pending.sender(), nonce));
+            self.admission.forget_spent(&pending, next_nonce, is_owed);
             self.admission.check(&pending, &self.pool, closed)
         };
         match checked {
@@ -249,6 +269,11 @@ impl Term {
             // Behind the writers that it holds up, it would get no turn before its reservation lapsed.
             Ok(()) if is_reserving => self.pool.put_first(sender),
             Ok(()) => {}
+            // Its client may have signed another as soon as it heard.
+            Err(pending) if self.pool.is_refused(sender, pending.nonce) => {
+                self.close_gap(Gap { sender, nonce: pending.nonce, reason: Overload::Execution });
+                self.admit(pending);
+            }
             Err(pending) => self.outbox.refuse(self.pool.contest(pending, self.exits), Refusal::NonceTaken),
         }
     }
@@ -276,6 +301,8 @@ impl Term {
         if let Some(held) = self.run.flights.holder_of(&pending) {
             return held.push((pending, Some(refusal)));
         }
+        // A copy that the lobby has refused would be brought back.
+        self.close_gap(Gap { sender: pending.sender(), nonce: pending.nonce, reason: Overload::Execution });
         if self.pool.fit(&pending) == Fit::Occupied {
             match self.pool.insert(pending) {
                 Ok(()) => return,
@@ -289,9 +316,8 @@ impl Term {
     fn shed(&mut self, evicted: impl IntoIterator<Item = Pending>, reason: Overload) {
         for pending in evicted {
             self.admission.note_shed(&pending);
-            let is_reserving = self.is_reserving(&pending);
-            self.outbox
-                .refuse(pending, reason.retry_in(if is_reserving { RESERVING_RETRY } else { SHED_RETRY }));
+            let refusal = lobby::shed(reason, pending.transaction.hash, self.reserving);
+            self.outbox.refuse(pending, refusal);
         }
     }
 

@@ -1,6 +1,6 @@
 //! What gateways are told of the builder's backlog, and how long a transaction may wait. No I/O.
 
-use crate::{pending::Pending, pool::Pool, redo::Forecast};
+use crate::{pending::Pending, pool::Pool};
 use flotilla_lanes::Tuning;
 use flotilla_protocol::rpc::builder::Pressure;
 use std::{
@@ -15,12 +15,9 @@ const COLD_OFFER: (usize, usize) = (8, 16);
 
 pub struct Gauge {
     pub tuning: Tuning,
-    /// From a reorg until the backlog behind its redo has drained, with that reorg's time.
-    pub forecast: Option<(Instant, Forecast)>,
+    pub reorged_at: Option<Instant>,
     /// When it followed another builder.
     pub took_over_at: Option<Instant>,
-    /// The backlog that either has left will drain in time, so it is no reason to refuse anything.
-    pub is_holding: bool,
     recovers_at: Instant,
     /// The least that a batch has lately taken to reach the pool, and when that one did.
     intake: (Duration, Instant),
@@ -38,9 +35,8 @@ impl Gauge {
     pub fn new(tuning: Tuning, now: Instant) -> Self {
         Self {
             tuning,
-            forecast: None,
+            reorged_at: None,
             took_over_at: None,
-            is_holding: false,
             recovers_at: now,
             intake: (Duration::ZERO, now),
             swamped_at: None,
@@ -60,9 +56,8 @@ impl Gauge {
         self.swamped_at.is_some_and(|at| now < at + self.tuning.linger)
     }
 
-    /// For a time in the past: whether it has been at any time since.
-    pub fn is_recovering(&self, at: Instant) -> bool {
-        at < self.recovers_at
+    pub fn is_recovering(&self, now: Instant) -> bool {
+        now < self.recovers_at
     }
 
     pub fn deadline(&self, now: Instant) -> Duration {
@@ -107,15 +102,18 @@ impl Gauge {
             let before_pool = self.intake.0.saturating_sub(USUAL_INTAKE);
             backlog.waits.iter_mut().for_each(|(_, wait)| *wait += before_pool);
         }
-        if self.is_holding {
-            backlog.waits.iter_mut().for_each(|(_, wait)| *wait = Duration::ZERO);
+        // The rate in a fault's first moments says nothing of how long its backlog will wait.
+        if let Some(since_fault) =
+            self.reorged_at.max(self.took_over_at).map(|at| now.saturating_duration_since(at))
+        {
+            backlog.waits.iter_mut().for_each(|(_, wait)| *wait = since_fault.min(*wait));
         }
         let is_quiet = !is_halted && backlog.waits.iter().all(|(_, wait)| wait.is_zero());
         if is_quiet && self.reported.is_some_and(|last| last.1 && since(last) < self.tuning.heartbeat) {
             return None;
         }
         self.reported = Some((now, is_quiet));
-        let parked = if self.forecast.is_some() { pool.len() } else { pool.came_early() };
+        let parked = pool.came_early() + pool.behind_redo();
         Some(Pressure {
             backlog,
             is_recovering: self.is_recovering(now),

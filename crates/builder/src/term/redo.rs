@@ -6,7 +6,9 @@ use crate::{
     effect::{Effect, Packing},
     executor::Executor,
     head::Head,
-    pending::Pending,
+    lobby::Dismissal,
+    pending::{Pending, Sender},
+    pool::Pool,
     redo::{
         Chunk, FeeRecipient, OwedKeys, Pass, Passing, Progress, RedoQueue, RedoStart, Returned, Setting,
         Slots,
@@ -35,7 +37,6 @@ pub struct Redoing {
     after_invalid_record: bool,
     /// When its first attempt since the last frame of new transactions began.
     turn_began: Option<Instant>,
-    has_let_pass: bool,
     /// The last frame of new transactions would have written an owed key. Only the sequencer can run one again without that.
     pub has_clashed: bool,
     /// When to try again, after an attempt that got nowhere.
@@ -52,16 +53,11 @@ impl Redoing {
             slots: Slots::of(&start.redo),
             after_invalid_record: start.redo.after_invalid_record,
             turn_began: None,
-            has_let_pass: false,
             has_clashed: false,
             retry_at: None,
             moved_at: now,
             overfilled: None,
         }
-    }
-
-    pub fn left(&self) -> u64 {
-        self.queue.left()
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {
@@ -75,12 +71,7 @@ impl Redoing {
 
     /// Notes a frame of new transactions.
     pub fn end_turn(&mut self) {
-        (self.turn_began, self.has_let_pass) = (None, true);
-    }
-
-    /// Whether new transactions have had a turn.
-    pub fn has_let_pass(&self) -> bool {
-        self.has_let_pass
+        self.turn_began = None;
     }
 
     /// Whether its next transaction belongs in this slot. If so the slot stays open, and otherwise it ends at once.
@@ -202,25 +193,22 @@ impl Term {
         })
     }
 
-    /// A refusal waits until its transaction is known not to be in the rest of the redo. After an invalid record a frame
-    /// may name a false signer, but gateways know revoked transactions by hash and never call one refused. One
-    /// that can wait no longer is told only that its nonce awaits the redo.
-    pub(super) fn release_refusals(&mut self, head: &Head, now: Instant) -> Vec<(Pending, Refusal)> {
-        let owed = self.pool.owed();
-        if head.redo.is_some() && owed.is_none() {
-            return Vec::new();
-        }
-        let may_be_owed = |it: &Pending| {
-            owed.is_some_and(|owed| owed.may_include(it, head.params.key_start(), head.redo_cursor))
+    /// A refusal for cause waits until its transaction is known not to be in the rest of the redo. One for load does not,
+    /// since gateways know revoked transactions by hash and never call one refused.
+    pub(super) fn release_refusals(&mut self, head: &Head, now: Instant) -> Vec<Dismissal> {
+        let is_owed = |it: &Pending| may_be_owed(head, &self.pool, (it.sender(), it.nonce));
+        let dismiss = |(pending, refusal): (Pending, Refusal)| Dismissal {
+            hash: pending.transaction.hash,
+            sessions: pending.end(),
+            refusal,
+            through: head.index,
         };
-        let is_stalled = self.run.redo.as_ref().is_some_and(|redo| redo.is_stalled(now));
-        let can_wait = |it: &Pending| !is_stalled && now < it.since + self.gauge.tuning.longest_wait;
-        self.outbox.review_held(now);
-        let mut released = self.outbox.release(|pending| may_be_owed(pending) && can_wait(pending));
-        for (_, refusal) in released.iter_mut().filter(|(pending, _)| may_be_owed(pending)) {
-            *refusal = Refusal::AwaitsRedo;
-        }
-        released
+        self.outbox
+            .release(is_owed, now)
+            .into_iter()
+            .map(dismiss)
+            .filter(|it| !it.sessions.is_empty())
+            .collect()
     }
 
     pub(super) fn build_redo(
@@ -242,6 +230,7 @@ impl Term {
             let plan = Plan {
                 offer,
                 allowed,
+                preferred: Vec::new(),
                 lent: Some(lent),
                 pass: None,
                 plain,
@@ -331,5 +320,13 @@ impl Term {
             (self.run.redo, self.trusted) = (None, None);
             effects.push(Effect::Free(Box::new(self.pool.end_redo())));
         }
+    }
+}
+
+/// Whether the redo, as the log has it, may yet use this nonce.
+pub(super) fn may_be_owed(head: &Head, pool: &Pool, nonce: (Sender, u64)) -> bool {
+    match pool.owed() {
+        Some(owed) => owed.may_include(nonce, head.params.key_start(), head.redo_cursor),
+        None => head.redo.is_some(),
     }
 }

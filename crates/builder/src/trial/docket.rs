@@ -9,7 +9,6 @@ use foldhash::{HashMap, HashSet};
 use std::{
     collections::{VecDeque, hash_map::Entry},
     sync::Arc,
-    time::Instant,
 };
 
 /// The most convicted transactions that are remembered.
@@ -49,14 +48,14 @@ impl Docket {
         batch.extract_if(.., |pending| is_suspect(pending.transaction.hash)).collect()
     }
 
-    /// Likewise, and keeps them for their trial.
+    /// Likewise, and keeps them for their trial. That goes on if the lobby refuses them, for the sake of their resends.
     pub fn hold(&mut self, epoch: Epoch, batch: &mut Vec<Pending>) {
         self.advance(epoch);
         let mut suspects = self.separate(batch);
-        suspects.retain_mut(|pending| epoch == self.epoch && pending.take_claim());
+        suspects.retain(|pending| epoch == self.epoch && !pending.is_refused());
         for pending in suspects {
             match self.held.entry(pending.transaction.hash) {
-                Entry::Occupied(mut first) => first.get_mut().join(&pending),
+                Entry::Occupied(mut first) => first.get_mut().join(pending),
                 Entry::Vacant(place) => {
                     self.untried.push_back(*place.key());
                     place.insert(pending);
@@ -102,11 +101,6 @@ impl Docket {
         ruled.iter().filter_map(|transaction| self.held.remove(&transaction.hash)).collect()
     }
 
-    /// Gives back those that have waited since `cutoff`. They stay suspect.
-    pub fn release_overdue(&mut self, cutoff: Instant) -> Vec<Pending> {
-        self.held.extract_if(|_, pending| pending.since <= cutoff).map(|(_, pending)| pending).collect()
-    }
-
     pub fn convict(&mut self, hash: TxHash) {
         if self.convicted.len() >= MAX_CONVICTED {
             self.convicted.clear();
@@ -126,8 +120,9 @@ impl Docket {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::lobby::Lobby;
     use crate::testing::pending;
-    use std::time::Duration;
+    use std::time::{Duration, Instant};
 
     #[test]
     fn a_trial_starts_with_the_keys_that_the_last_one_found() {
@@ -142,8 +137,10 @@ mod tests {
     fn copies_share_one_trial_and_one_refusal_and_a_refusal_clears_nobody() {
         let (mut docket, start) = (Docket::default(), Instant::now());
         let later = start + Duration::from_secs(1);
+        let lobby = Lobby::with_deadline(later - start);
         let is_held = |docket: &mut Docket, session, now| {
             let mut batch = vec![pending(1, 0, session, now)];
+            lobby.seat_all(&mut batch, now);
             docket.hold(2, &mut batch);
             batch.is_empty()
         };
@@ -151,10 +148,10 @@ mod tests {
         assert!(is_held(&mut docket, 1, start));
         let on_trial = docket.take_untried(9);
         assert!(is_held(&mut docket, 2, later) && !docket.has_untried());
-        assert!(matches!(&docket.release_overdue(start)[..], [only] if only.sessions[..] == [1, 2]));
+        assert!(matches!(&lobby.refuse_late(later)[..], [only] if only.sessions[..] == [1, 2]));
 
         assert!(is_held(&mut docket, 3, later));
-        assert!(matches!(&docket.release(&on_trial, true)[..], [only] if only.sessions[..] == [3]));
+        assert!(matches!(&docket.release(&on_trial, true)[..], [only] if only.sessions()[..] == [3]));
         assert!(docket.take_untried(9).is_empty() && !is_held(&mut docket, 4, later));
     }
 }

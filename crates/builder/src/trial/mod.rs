@@ -29,19 +29,14 @@ use sitting::{Hearing, Ruling, Sitting};
 use crate::{faults::Faults, pending::Pending, sequencer::Input};
 use alloy_primitives::TxHash;
 use flotilla_net::Alarm;
-use flotilla_protocol::{Overload, Params, Refusal, SlotEnv, Transaction, Value};
+use flotilla_protocol::{Params, Refusal, SlotEnv, Transaction, Value};
 use flotilla_view::ChainKey;
 use parking_lot::Mutex;
-use std::{
-    ffi::OsString,
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{ffi::OsString, path::PathBuf, sync::Arc, time::Duration};
 use tokio::{
     sync::{Notify, mpsc, oneshot},
     task::JoinSet,
-    time::{sleep, timeout},
+    time::timeout,
 };
 
 /// A child is ended once it has been idle for this long.
@@ -50,7 +45,6 @@ const IDLE: Duration = Duration::from_secs(2);
 const GROUP: usize = 8192;
 /// How many children work at once. One alone mostly waits for values, and a builder may die with a long queue.
 const SITTINGS: usize = 3;
-const SWEEP_INTERVAL: Duration = Duration::from_millis(200);
 
 /// How to start a process that calls [`serve_trials`].
 #[derive(Clone, Debug)]
@@ -79,16 +73,8 @@ pub struct Court {
 }
 
 impl Court {
-    /// A suspect that has no ruling `longest_wait` after it reached its gateway is refused.
-    pub async fn run(self, longest_wait: Duration, alarm: Alarm) {
-        let _sittings = JoinSet::from_iter((0..SITTINGS).map(|_| alarm.guard(self.clone().sit())));
-        loop {
-            sleep(SWEEP_INTERVAL).await;
-            if let Some(cutoff) = Instant::now().checked_sub(longest_wait) {
-                let refusal = Overload::Execution.retry_in(IDLE);
-                self.discharge(|docket| docket.release_overdue(cutoff), Some(refusal)).await;
-            }
-        }
+    pub async fn run(self, alarm: Alarm) {
+        JoinSet::from_iter((0..SITTINGS).map(|_| alarm.guard(self.clone().sit()))).join_all().await;
     }
 
     async fn sit(self) {

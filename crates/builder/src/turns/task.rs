@@ -44,6 +44,8 @@ pub struct Plan {
     pub plain: Option<Box<Engine>>,
     /// See [`Engine::allow`].
     pub allowed: LongRuns,
+    /// See [`Engine::prefer`].
+    pub preferred: Vec<TxHash>,
     pub env: SlotEnv,
     pub engine: Fork,
     pub manner: Manner,
@@ -126,6 +128,7 @@ impl Task {
         let (engine, cells, started) = (plan.engine.clone().engine(engine), &shared.cells, Instant::now());
         faults::crash_if_called(faults.crash_address(), &plan.offer);
         engine.allow(std::mem::take(&mut plan.allowed));
+        engine.prefer(std::mem::take(&mut plan.preferred));
         let mut plain = plan.plain.take();
         let overlay = &Overlay::new(cells, plan.pass.as_ref());
         let mut commit = Commit {

@@ -41,6 +41,7 @@ impl Payments {
             pass: None,
             plain: None,
             allowed: Default::default(),
+            preferred: Vec::new(),
             env: genesis.child(0, 0),
             engine: self.executor.fork().unwrap(),
             manner: Manner::Ahead,

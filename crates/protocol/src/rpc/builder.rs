@@ -9,14 +9,13 @@
 //!   one whose refusal has not gone out yet, which is then decided again.
 //! - The builder holds a refusal back until every frame that it executed earlier is committed and no redo
 //!   is unfinished. If those frames are abandoned instead, it takes the transaction up again.
-//! - A refusal for load need not wait for frames that do not hold its sender's nonce. Nor does it wait for a redo
-//!   that has left none of its sender's transactions with that nonce or a higher. Any other becomes [`Refusal::AwaitsRedo`],
-//!   which is not definite, at the transaction's last deadline.
+//! - A refusal for load waits only for a frame that holds a copy. It says nothing of a redo, which gateways know by hash.
+//!   Any send that is not in a frame by its deadline gets one, in place of a refusal that is still held back.
 //! - It then reports the refusal with the log index [`Refused::through`]. Any copy that this builder has
 //!   executed is in a frame at or before that index, and it will execute no other unless sent one again.
 //!
-//! A send that meets its deadline before it reaches the pool is refused at once, as its gateway would have refused it.
-//! That says nothing of other copies.
+//! A send that meets its deadline before it reaches the pool has a `through` of 0, as if its gateway had refused it.
+//! That says nothing of copies that the log has confirmed.
 //!
 //! A gateway may therefore report a refusal once it has followed the log to `through` without seeing the
 //! transaction in a frame, provided that it has not since sent the transaction to a later builder. Earlier builders do

@@ -189,14 +189,14 @@ impl Bench {
 
     /// Also lets a tenth of a second pass.
     pub fn handle(&mut self, input: Input) {
-        self.sequencer.handle(input, self.now);
+        self.sequencer.receive(input, self.now);
         for _ in 0..10 {
             self.now += Duration::from_millis(10);
             if let Some(transaction) = self.stream.pop_front() {
                 let transactions = vec![Pending::new(transaction, 0, self.now)];
-                self.sequencer.handle(Input::Submitted { epoch: 1, transactions }, self.now);
+                self.sequencer.receive(Input::Submitted { epoch: 1, transactions }, self.now);
             }
-            self.sequencer.step(self.now);
+            self.sequencer.sweep_and_step(self.now);
             self.sequencer.wait_for_engine();
             self.sequencer.fetch(self.now);
             self.sequencer.take_effects().into_iter().for_each(|effect| self.perform(effect));
@@ -230,8 +230,8 @@ impl Bench {
                 (self.seals, self.next_rules) = (self.seals + 1, rules)
             }
             Effect::Refuse { refusals, .. } => {
-                self.refused.extend(refusals.iter().map(|(pending, _)| pending.transaction.hash));
-                self.refusals.extend(refusals.into_iter().map(|(_, refusal)| refusal));
+                self.refused.extend(refusals.iter().map(|it| it.hash));
+                self.refusals.extend(refusals.into_iter().map(|it| it.refusal));
             }
             Effect::Fetch { mut keys, .. } => {
                 keys.retain(|(_, key)| Some(*key) != self.unreadable);
@@ -258,6 +258,12 @@ impl Bench {
     pub fn submit<const N: usize>(&mut self, transactions: [&Arc<Transaction>; N]) {
         let transactions = transactions.map(|it| Pending::new(it.clone(), 0, self.now)).into();
         self.handle(Input::Submitted { epoch: 1, transactions });
+    }
+
+    /// Has each refused for a cause, as after a trial.
+    pub fn set_aside<const N: usize>(&mut self, transactions: [&Arc<Transaction>; N]) {
+        let transactions = transactions.map(|it| Pending::new(it.clone(), 0, self.now)).into();
+        self.handle(Input::SetAside { epoch: 1, transactions, refusal: Refusal::Poisonous });
     }
 
     /// Fetches a user's account, as the prefetcher does before it passes a send on.

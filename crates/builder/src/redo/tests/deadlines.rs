@@ -1,7 +1,6 @@
 //! Whatever a transaction waits for, it has its outcome in time.
 
 use super::*;
-use crate::{intake::Lobby, testing::submission};
 use flotilla_protocol::ChainIds;
 
 const REDO: u64 = 16;
@@ -122,14 +121,13 @@ fn resends_that_a_redo_holds_do_not_stop_the_intake() {
     let mut bench = builder();
     bench.reorg(REDO);
     bench.owe_at(REDO - 1, &owed);
-    // With the log full each is refused at once, and held since it may be the revoked transaction.
-    bench.handle(Input::Run(RunNews::LogHasRoom(false)));
     let resend = |number: u64| {
         let hash = U256::from(number).into();
         Pending::new(Arc::new(Transaction { hash, ..(*owed).clone() }), 0, bench.now)
     };
     let transactions = (0..1 << 17).map(resend).collect();
-    bench.handle(Input::Submitted { epoch: 1, transactions });
+    // Each is held, since it may be the revoked transaction.
+    bench.handle(Input::SetAside { epoch: 1, transactions, refusal: Refusal::Poisonous });
     assert!(bench.refused.is_empty() && bench.sequencer.wants_transactions());
 }
 
@@ -165,56 +163,71 @@ fn when_it_takes_the_nonce_of_one_that_the_redo_has_failed() {
 }
 
 #[test]
-fn a_takeovers_backlog_is_served_though_it_outlasts_the_deadline() {
-    let mut bench = Bench { commits: true, ..Bench::with(Executor::counting) };
-    bench.follow(Event::Epoch(Lease { epoch: 2, holder: Some("this".into()) }));
-    let since = bench.now - Duration::from_millis(1_690);
-    let sends = (0..5_000).map(|nonce| Pending::new(sign(USERS[0], nonce, address(2), 1), 0, since));
-    bench.handle(Input::Submitted { epoch: 2, transactions: sends.collect() });
-    (0..20).for_each(|_| bench.submit([]));
-    assert_eq!((bench.executed.len(), bench.refused.len()), (5_000, 0));
-}
-
-#[test]
-fn a_long_queue_that_will_be_served_in_time_interrupts_the_redo_once_a_second() {
-    let ([payer, bystander, payee], places) = (USERS, 140 * 2_048);
-    let mut bench = Bench { commits: true, ..Bench::with(Executor::counting) };
-    bench.take_over();
-    bench.warm(bystander);
-    bench.reorg(places);
-    bench.owe_at(places - 1, &sign(payer, 0, address(payee), 1));
-    let sends = (0..10_000).map(|nonce| sign(bystander, nonce, address(bystander), 1));
-    let transactions = sends.map(|send| Pending::new(send, 0, bench.now)).collect();
-    bench.sequencer.handle(Input::Submitted { epoch: 1, transactions }, bench.now);
-    let invalid = (0..places).map(|start| Source { start, content: Content::Competing(Bytes::new()) });
-    bench.handle(Input::Run(RunNews::Redo(Chunk::of(&Vec::from_iter(invalid), ChainIds::TEST))));
-    (0..10).for_each(|_| bench.submit([]));
-    let passed = bench.frames.iter().filter(|frame| frame.header.transactions() > 0).count();
-    assert!(bench.cursor < places && passed == 1, "{passed} frames passed");
-    (0..10).for_each(|_| bench.submit([]));
-    assert_eq!((bench.cursor, bench.executed.len(), bench.refused.len()), (places, 10_000, 0));
-}
-
-#[test]
-fn a_send_that_comes_late_gets_a_new_clock_only_after_a_fault() {
-    for met_fault in [false, true] {
-        let (mut bench, send) = (builder(), sign(USERS[0], 0, address(2), 1));
-        bench.wait(10);
-        let mut late = Pending::new(send, 0, bench.now - Duration::from_secs(2));
-        late.met_fault = met_fault;
-        bench.handle(Input::Submitted { epoch: 1, transactions: vec![late] });
-        assert_eq!((bench.executed.len(), bench.refused.len()), if met_fault { (1, 0) } else { (0, 1) });
+fn a_takeovers_backlog_is_served_until_its_deadline() {
+    for (waited_ms, outcomes) in [(1_000, (5_000, 0)), (1_700, (0, 5_000))] {
+        let mut bench = Bench { commits: true, ..Bench::with(Executor::counting) };
+        bench.follow(Event::Epoch(Lease { epoch: 2, holder: Some("this".into()) }));
+        let since = bench.now - Duration::from_millis(waited_ms);
+        let sends = (0..5_000).map(|nonce| Pending::new(sign(USERS[0], nonce, address(2), 1), 0, since));
+        bench.handle(Input::Submitted { epoch: 2, transactions: sends.collect() });
+        (0..20).for_each(|_| bench.submit([]));
+        assert_eq!((bench.executed.len(), bench.refused.len()), outcomes);
     }
 }
 
 #[test]
-fn a_send_that_was_refused_on_its_way_to_the_pool_has_no_second_outcome() {
-    let (mut bench, send, mut lobby) = (builder(), sign(USERS[0], 0, address(2), 1), Lobby::default());
-    let (tuning, mut pending) = (Default::default(), Pending::new(send.clone(), 0, bench.now));
-    pending.claim = lobby.enter(&[submission(&send)], Duration::from_secs(1), &tuning, bench.now).next();
-    assert_eq!(lobby.refuse_late(false, &tuning, bench.now), [send.hash]);
-    bench.handle(Input::Submitted { epoch: 1, transactions: vec![pending] });
-    assert!(bench.executed.is_empty() && bench.refused.is_empty());
+fn though_each_reorg_comes_before_the_last_ones_keys() {
+    let (mut bench, send) = (builder(), sign(USERS[0], 0, address(2), 1));
+    bench.reorg(1);
+    bench.submit([&send]);
+    (0..17).for_each(|_| bench.reorg(1));
+    assert_eq!(bench.refused, [send.hash]);
+}
+
+#[test]
+fn a_refusal_that_rests_on_a_slow_frame_gives_way_to_one_for_load_unless_that_frame_has_a_copy() {
+    let ([payer, _, poor], mut bench) = (USERS, Bench { commits: false, ..builder() });
+    let [paid, unfunded] = [payer, poor].map(|user| sign(user, 0, address(2), 1));
+    bench.submit([&paid]);
+    bench.submit([&paid, &unfunded]);
+    (0..17).for_each(|_| bench.submit([]));
+    assert_eq!((&bench.executed[..], &bench.refused[..]), (&[paid.hash][..], &[unfunded.hash][..]));
+    assert!(matches!(bench.refusals[0], Refusal::Overloaded { .. }), "{:?}", bench.refusals);
+}
+
+#[test]
+fn the_nonce_of_a_send_that_was_refused_is_free_at_once() {
+    let [refused, anew] = [1, 2].map(|value| sign(USERS[0], 0, address(2), value));
+    let mut bench = builder();
+    bench.reorg(1);
+    bench.submit([&refused]);
+    // The execution thread hears of the refusal last.
+    let lobby = bench.sequencer.lobby();
+    assert_eq!(
+        (lobby.refuse_late(bench.now + Duration::from_secs(2)).len(), lobby.take_gaps().len()),
+        (1, 1)
+    );
+    bench.submit([&anew]);
+    let owed = sign(USERS[1], 0, address(USERS[1]), 1);
+    bench.owe(&owed);
+    bench.load(&owed);
+    assert_eq!((bench.executed, bench.refused), (vec![owed.hash, anew.hash], vec![]));
+}
+
+#[test]
+fn a_resend_that_a_redo_has_outlasted_costs_the_next_nonce_nothing() {
+    let [owed, next] = [0, 1].map(|nonce| sign(USERS[0], nonce, address(USERS[2]), 1));
+    let mut bench = builder();
+    bench.warm(USERS[0]);
+    bench.reorg(1);
+    bench.owe(&owed);
+    bench.submit([&owed]);
+    while bench.refused.is_empty() {
+        bench.submit([]);
+    }
+    bench.submit([&next]);
+    bench.load(&owed);
+    assert_eq!((bench.executed, bench.refused), (vec![owed.hash, next.hash], vec![owed.hash]));
 }
 
 #[test]

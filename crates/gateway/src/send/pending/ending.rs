@@ -10,11 +10,9 @@ use crate::{
     send::copies::{Followed, Origin, Sighting, origin},
 };
 use alloy_primitives::{B64, TxHash};
+use flotilla_lanes::TIMELY_REFUSAL;
 use flotilla_protocol::{Epoch, Overload, Refusal, Session};
 use std::time::{Duration, Instant};
-
-/// Near a fault, refusals are promised in this time. A gateway that has stood still for longer forwards what it holds.
-pub(super) const TIMELY_REFUSAL: Duration = Duration::from_secs(2);
 
 impl Pending {
     /// Takes a frame's entry. `named` is the session in its origins, and `saw_it_run` whether an earlier frame had one.

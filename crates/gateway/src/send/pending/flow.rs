@@ -1,8 +1,8 @@
 //! What the gateway takes in: its [windows](Windows), and the stages that they follow.
 
-use super::{Pending, Waiting, ending::TIMELY_REFUSAL};
+use super::{Pending, Waiting};
 use crate::limits;
-use flotilla_lanes::{Path, Place, Tuning, Windows};
+use flotilla_lanes::{Path, Place, TIMELY_REFUSAL, Tuning, Windows};
 use flotilla_protocol::{
     Epoch, Overload,
     rpc::builder::{Lane, LineId, Pressure},

@@ -272,13 +272,11 @@ impl Pending {
         if epoch != self.epoch {
             return batch;
         }
-        // However long the last builder took, this one has the usual time to serve it.
-        let most_waited = self.flow.tuning.longest_wait.saturating_sub(self.flow.tuning.calm.deadline);
         self.outbox.serve(now, |hash| {
             let Some(waiting) = self.waiting.get_mut(&hash).filter(|it| it.stage == Stage::Queued) else {
                 return true;
             };
-            let waited = now.saturating_duration_since(waiting.since()).min(most_waited);
+            let waited = now.saturating_duration_since(waiting.since());
             (waiting.stage, waiting.forwarded_in) = (Stage::Forwarded, Some(epoch));
             waiting.may_be_in_history |= self.is_replaying;
             oldest = Some(oldest.map_or(waiting.since(), |oldest| waiting.since().min(oldest)));

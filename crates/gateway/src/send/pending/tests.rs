@@ -226,14 +226,14 @@ fn a_place_is_freed_only_by_an_answer_even_while_the_builder_is_silent() {
 }
 
 #[test]
-fn a_deadline_counts_from_arrival_through_takeovers_and_each_builder_gets_some_time() {
+fn a_deadline_counts_from_arrival_through_takeovers() {
     let (mut pending, now) = (Pending::default(), Instant::now());
     queue(&mut pending, 0, now);
     let waited = [(0, 70), (1, 5_000), (2, 20_000)].map(|(epoch, ms)| {
         pending.reroute(epoch);
         pending.take_batch(epoch, 1, now + Duration::from_millis(ms))[0].waited_ms
     });
-    assert_eq!(waited, [70, 5_000, 7_400]);
+    assert_eq!(waited, [70, 5_000, 20_000]);
 }
 
 #[test]

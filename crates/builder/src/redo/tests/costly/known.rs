@@ -27,32 +27,16 @@ fn known_k32_a_takeover_just_after_a_reorg_serves_strangers_however_long_its_fra
 }
 
 #[test]
-#[should_panic(expected = "N679:")]
-fn known_n679_a_send_has_its_outcome_in_ten_seconds_though_each_reorg_comes_before_the_last_ones_keys() {
-    let (mut bench, send) = (idle(), sign(0, 0, address(2), 1));
-    bench.reorg(1);
-    let deadline = bench.now + Duration::from_secs(10);
-    bench.submit([&send]);
-    while bench.now <= deadline {
-        bench.reorg(1);
-        bench.run_for(0.2);
-    }
-    let is_answered =
-        |bench: &Bench| bench.executed.contains(&send.hash) || bench.refused.contains(&send.hash);
-    let was_in_time = is_answered(&bench);
-    bench.owe(&sign(10, 0, address(11), 1));
-    assert!(is_answered(&bench));
-    assert!(was_in_time, "N679: it came only once a redo's keys were known");
-}
-
-#[test]
 #[should_panic(expected = "K37:")]
 fn known_k37_a_resend_of_a_revoked_transaction_has_its_receipt_in_ten_seconds() {
     let owed = walks();
     let mut bench = redo_on(Bench::with(Executor::counting), &owed);
     bench.submit([&owed[79].0]);
     bench.run_for(10.0);
-    assert!(bench.executed.contains(&owed[79].0.hash), "K37: it was only told that it awaits the redo");
+    assert!(
+        bench.executed.contains(&owed[79].0.hash),
+        "K37: its gateway can only say that it awaits the redo"
+    );
 }
 
 /// One of its causes. No rate can be shown in the bench's time.

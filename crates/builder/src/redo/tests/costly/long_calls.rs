@@ -114,8 +114,8 @@ fn a_frame_starts_at_once_unless_the_log_has_yet_to_confirm_a_recent_one() {
         let executed = [(1, 0), (2, 1), (3, 30)].map(|(nonce, ms)| {
             let now = bench.now + Duration::from_millis(ms);
             let transactions = vec![Pending::new(sign(0, nonce, address(2), 1), 0, now)];
-            bench.sequencer.handle(Input::Submitted { epoch: 1, transactions }, now);
-            bench.sequencer.step(now);
+            bench.sequencer.receive(Input::Submitted { epoch: 1, transactions }, now);
+            bench.sequencer.sweep_and_step(now);
             bench.sequencer.take_effects().into_iter().for_each(|effect| bench.perform(effect));
             bench.executed.len() - 1
         });

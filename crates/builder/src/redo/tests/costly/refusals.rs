@@ -52,7 +52,7 @@ fn ten_seconds_after_its_reorg_a_redo_delays_no_outcome_past_a_second() {
 #[test]
 fn a_send_that_comes_late_is_refused_unless_a_fault_has_made_a_refusal_late_too() {
     let mut bench = idle();
-    for (user, ms, is_served) in [(0, 400, true), (2, 600, false), (6, 1_690, false), (8, 1_700, true)] {
+    for (user, ms, is_served) in [(0, 400, true), (2, 600, false), (6, 1_990, false), (8, 2_000, true)] {
         let send = sign(user, 0, address(2), 1);
         let transactions = vec![Pending::new(send.clone(), 0, bench.now - Duration::from_millis(ms))];
         bench.handle(Input::Submitted { epoch: 1, transactions });
