@@ -8,6 +8,6 @@
 
 **Test.** `former_voters_with_new_disks_found_no_second_log`.
 
-**Limit.** If all three lose their disks during the stop itself, they have no roster to start with, and may exit once before other nodes have given them one. That follows from the code, and was not tried.
+**Limit.** If all three lose their disks during the stop itself, they have no roster to start with, and may exit once before other nodes have given them one. `known_n579_…` shows it.
 
 **Cost:** availability. Voters with empty logs wait for every voter on their roster, even one that is down. Not timed.

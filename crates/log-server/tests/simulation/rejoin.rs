@@ -432,6 +432,25 @@ fn known_v8_emptied_voters_need_no_vouch_for_a_builder_that_has_never_heard_the_
 }
 
 #[test]
+#[should_panic(expected = "N579:")]
+fn known_n579_former_voters_that_lose_their_disks_during_a_stop_wait_for_their_successors() {
+    let exits = for_seeds(0..6, async |dice| {
+        let mut world = World::new(dice, 3, 3);
+        world.archive.as_ref()?;
+        world.settle().await;
+        for change in (0..3).flat_map(|old| [Change::AddVoter(old + 3), Change::RemoveVoter(old)]) {
+            world.operator.change_nodes(change).await.unwrap();
+        }
+        world.names().iter().for_each(|name| world.cut_power(name));
+        let founders = ["log-0", "log-1", "log-2"].map(Name::from);
+        empty(&mut world, &founders);
+        sleep(Duration::from_secs(10)).await;
+        Some(founders.iter().any(|name| world.has_exited(name)))
+    });
+    assert!(!exits.contains(&Some(true)), "N579: they take themselves for the log, and stop");
+}
+
+#[test]
 fn two_voters_of_three_serve_after_one_of_them_crashes() {
     for_seeds(seeds(0..8), async |dice| {
         let mut world = World::new(dice, 3, 0);
