@@ -59,9 +59,14 @@ impl ArchivedSnapshot {
         Ok(slices.try_collect::<Vec<_>>().await?.into_iter().collect())
     }
 
+    /// The number of [that list](Self::slice_with).
+    pub fn slice_of(&self, path: &B256) -> usize {
+        self.snapshot.slices.bucket_of(path)
+    }
+
     /// The one such list that can have this path.
     pub async fn slice_with(&self, archive: &Archive, path: &B256) -> Result<Option<Bytes>, ArchiveError> {
-        self.slice(archive, self.snapshot.slices.bucket_of(path)).await
+        self.slice(archive, self.slice_of(path)).await
     }
 
     async fn slice(&self, archive: &Archive, number: usize) -> Result<Option<Bytes>, ArchiveError> {

@@ -32,6 +32,11 @@ impl Hash for Key {
 }
 
 impl Key {
+    /// A frame lists this as read if it used the fee recipient's account for more than its fees.
+    pub fn fee_marker(recipient: Address) -> Self {
+        Self::Storage(recipient, U256::MAX)
+    }
+
     /// The key's place in its chain's trie. Its leading bits choose the shard.
     pub fn path(&self) -> B256 {
         codec::hash_bytes(&self.padded())
@@ -155,6 +160,13 @@ impl Changes {
     /// A block's parts form runs of about this many writes. Each run lists every key that it reads, so a verifier can
     /// replay it with no other's keys.
     pub const RUN_WRITES: usize = 1 << 14;
+
+    /// Says whether the key is new here.
+    pub fn add_read(&mut self, key: Key) -> bool {
+        let is_written = self.writes.binary_search_by_key(&key, |(key, _)| *key).is_ok();
+        let place = self.reads.binary_search(&key).err().filter(|_| !is_written);
+        place.map(|place| self.reads.insert(place, key)).is_some()
+    }
 
     /// Counts a block's next part into the `writes` of its run.
     pub fn ends_run(&self, writes: &mut usize) -> bool {

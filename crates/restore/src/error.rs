@@ -48,6 +48,11 @@ pub enum Error {
         .nodes.join(", ")
     )]
     FoundLate { nodes: Vec<String>, gained: usize, lost: usize },
+    #[error(
+        "a frame is lost, and the state that shows which later receipts still hold cannot be read. Run this again once it \
+         can be, or make them all void with --force: {0}"
+    )]
+    State(Cause),
     #[error("{0}, and no disk has all of it. Put back a copy, or move it away to make it a gap")]
     Damaged(ArchiveError),
     #[error(transparent)]

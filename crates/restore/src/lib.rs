@@ -14,6 +14,7 @@ mod format_tests;
 mod holdings;
 mod owed;
 mod plan;
+mod rehearsal;
 mod remains;
 mod revocations;
 mod round;
@@ -35,8 +36,16 @@ pub use tree::Point;
 use disk::node_of;
 use error::Result;
 use flotilla_archive::Archive;
-use flotilla_protocol::cluster::{Cluster, NodeSpec, Role};
+use flotilla_protocol::{
+    Chain, Key, Slot, Value,
+    cluster::{Cluster, NodeSpec, Role},
+};
 use round::Round;
+use std::sync::Arc;
+
+/// Gives the values of a chain's keys after an archived slot. It blocks.
+pub type PastState =
+    Arc<dyn Fn(Chain, Slot, &[Key]) -> std::result::Result<Vec<Value>, error::Cause> + Send + Sync>;
 
 fn stores_history(node: &NodeSpec) -> bool {
     matches!(node.role, Role::Log | Role::Chain)
@@ -67,6 +76,7 @@ pub async fn plan(
     remembered: &Remembered<'_>,
     without: &[String],
     consent: Consent,
+    past: &PastState,
 ) -> Result<Plan> {
     let mut round = Round::open(archive).await?;
     let has_every_disk = storing_nodes(cluster).count() == disks.len();
@@ -108,5 +118,5 @@ pub async fn plan(
     if !awaited.is_empty() {
         return Err(Error::NotGathered(awaited));
     }
-    Plan::make(cluster, &round, without, consent).await
+    Plan::make(cluster, &round, without, consent, past).await
 }

@@ -1,15 +1,18 @@
 //! The transactions that had receipts, or were being redone, and are in no slot that a restore brings back.
 //!
 //! They are redone, as after a reorg. Sealing what is left of their slot would give it the hashes of a lost block,
-//! which may have had more in it. The redo ends at the first frame that is lost.
+//! which may have had more in it. After a frame that is lost, only those whose results [stay the same](crate::rehearsal) are.
 
-use crate::remains::Remains;
+use crate::{
+    rehearsal::{AllKept, Kept},
+    remains::Remains,
+};
 use alloy_primitives::Bytes;
 use flotilla_commit::Ledger as _;
 use flotilla_log::ledger::{FrameRef, Ledger};
 use flotilla_protocol::{Branch, EncodedPart, Frame, RecordHeader, RedoSource, Reorg, SignedEntry, Slot};
 use serde::{Deserialize, Serialize};
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeSet, fmt, sync::Arc};
 
 /// A voter's ledger as it stopped.
 pub struct LastLedger {
@@ -68,21 +71,44 @@ impl Owed {
         })
     }
 
-    /// What follows a lost transaction may revert without it, or make it revert once it is sent again. Either would be
-    /// final, and nothing shows which keys it used. So none of that is redone.
-    fn end_at_gap(&mut self, remains: &Remains) {
+    pub fn has_frames_after_gap(&self, remains: &Remains) -> bool {
+        let are_left = self.reorg.redo.sources.iter().filter_map(|source| match source {
+            RedoSource::Abandoned { frame, count: 1.., .. } => Some(remains.frames.contains_key(frame)),
+            _ => None,
+        });
+        are_left.skip_while(|is_left| *is_left).any(|is_left| is_left)
+    }
+
+    /// What follows a lost transaction may revert without it, which would be final. So of that, only the `kept` is redone.
+    fn cut_at_gap(&mut self, remains: &mut Remains, mut kept: AllKept) {
+        let mut listed = BTreeSet::from_iter(self.frames.iter().map(|frame| frame.hash));
         let sources = &mut Arc::make_mut(&mut self.reorg.redo).sources;
-        for source in std::mem::take(sources) {
+        for (place, source) in std::mem::take(sources).into_iter().enumerate() {
             match (&source, &mut self.gap) {
                 (RedoSource::Abandoned { frame, count, .. }, gap) if !remains.frames.contains_key(frame) => {
                     if *count > 0 {
                         gap.get_or_insert_default().0.push(Void::Lost(*count));
                     }
                 }
-                (RedoSource::Abandoned { .. }, Some(Gap(void))) => {
+                (RedoSource::Abandoned { skip, .. }, Some(Gap(void))) => {
+                    let kept = kept.remove(&place);
+                    let is_void = |place| kept.as_ref().is_none_or(|kept| !kept.places.contains(place));
+                    let entries = Vec::from_iter((*skip..).zip(abandoned(&source, remains)));
                     // A failed entry must never run.
-                    let ran = abandoned(&source, remains).into_iter().filter(|entry| entry.gas_used > 0);
-                    void.extend(ran.map(|entry| Void::Signed(entry.raw)));
+                    let ran = entries.iter().filter(|(place, entry)| entry.gas_used > 0 && is_void(place));
+                    void.extend(ran.map(|(_, entry)| Void::Signed(entry.raw.clone())));
+                    if let Some(Kept { frame, places }) = kept {
+                        let hash = frame.header.hash();
+                        sources.push(RedoSource::Abandoned {
+                            frame: hash,
+                            skip: 0,
+                            count: places.len() as u64,
+                        });
+                        if listed.insert(hash) {
+                            self.frames.push(FrameRef::new(hash, &frame.header, Vec::new()));
+                        }
+                        remains.frames.insert(hash, frame);
+                    }
                 }
                 (RedoSource::Competing(raw), Some(Gap(void))) => void.push(Void::Signed(raw.clone())),
                 _ => sources.push(source),
@@ -91,8 +117,8 @@ impl Owed {
     }
 
     /// Drops what `remains` has no frame for, and gives the frames of the rest.
-    pub fn limit_to(&mut self, mut remains: Remains) -> Remains {
-        self.end_at_gap(&remains);
+    pub fn limit_to(&mut self, mut remains: Remains, kept: AllKept) -> Remains {
+        self.cut_at_gap(&mut remains, kept);
         self.frames.retain(|frame| remains.frames.contains_key(&frame.hash));
         // Every voter gets them all.
         self.frames.iter_mut().for_each(|frame| frame.holders.clear());
@@ -102,7 +128,7 @@ impl Owed {
     }
 }
 
-/// The transactions from the first lost one on, in their old order. It is stored.
+/// The lost transactions, and the later ones that are not redone, in their old order. It is stored.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Gap(Vec<Void>);
 
@@ -134,8 +160,8 @@ impl fmt::Display for Gap {
         let signed = self.0.iter().filter(|void| matches!(void, Void::Signed(_))).count();
         write!(
             f,
-            "{lost} unfinal transactions cannot be redone. The {signed} others that followed the first are void too, \
-             since they may have needed it. None has used its nonce"
+            "{lost} unfinal transactions cannot be redone. The {signed} others that would not have their old \
+             results without them are void too. None has used its nonce"
         )
     }
 }

@@ -1,6 +1,7 @@
 //! What one run decides for every machine, and how each applies that.
 
 use crate::{
+    PastState,
     decide::{Choice, Consent, missing_before},
     disk::{Disk, node_of},
     error::{Cause, Error, Result},
@@ -83,6 +84,7 @@ impl Plan {
         round: &Round<'_>,
         without: &[String],
         consent: Consent,
+        past: &PastState,
     ) -> Result<Self> {
         let mut survey = Survey::of(cluster, round, consent).await?;
         let choice = survey.decide(consent).await?;
@@ -118,8 +120,9 @@ impl Plan {
             None => {
                 let newest = round.archive.info(end).await?;
                 assert_eq!(newest.header.hash(), choice.end.hash, "the archive has the kept history alone");
-                let fork = Fork { cluster, survey: &survey, choice: &choice, newest: &newest.header };
-                let mut sequel = fork.sequel(consent).await?;
+                let fork =
+                    Fork { cluster, survey: &survey, choice: &choice, newest: &newest.header, past, consent };
+                let mut sequel = fork.sequel().await?;
                 report.extend(sequel.loss.iter().map(|loss| format!("LOST: {loss}\n")));
                 let gap = sequel.gap.take();
                 let (mut ledger, pieces, redone) = new_log(cluster, &survey, &choice, newest, sequel).await?;

@@ -1,12 +1,14 @@
 //! What a restored log has after its newest final record: sealed slots, and then a redo.
 
 use crate::{
+    PastState,
     decide::{Choice, Consent},
     disk::newest_final,
     error::{Error, Result},
     holdings::Mark,
     owed::{Gap, LastLedger, Owed, signed_entries},
     plan::gap_of,
+    rehearsal::{AllKept, Rehearsal},
     remains::{Framed, Remains},
     survey::Survey,
     tree::Path,
@@ -37,6 +39,8 @@ pub struct Fork<'a> {
     pub survey: &'a Survey<'a>,
     pub choice: &'a Choice,
     pub newest: &'a RecordHeader,
+    pub past: &'a PastState,
+    pub consent: Consent,
 }
 
 impl Sequel {
@@ -52,7 +56,7 @@ impl Sequel {
 
 impl Fork<'_> {
     /// A restore stands once its log has served. Until then, a disk that it lacked may bring back more.
-    pub async fn sequel(&self, consent: Consent) -> Result<Sequel> {
+    pub async fn sequel(&self) -> Result<Sequel> {
         let (mut standing, round) = (self.up_to(Branch::MAX).await?, self.survey.round);
         let served = self.survey.evidence.served;
         if standing.parent.branch <= served {
@@ -74,7 +78,7 @@ impl Fork<'_> {
             Ok(standing)
         } else if before.is_subset(&now) {
             Ok(afresh)
-        } else if consent.force || found.is_empty() {
+        } else if self.consent.force || found.is_empty() {
             Ok(Sequel {
                 loss: Some(format!("{gained} unfinal transactions that the last restore lacked")),
                 ..standing
@@ -101,14 +105,42 @@ impl Fork<'_> {
         };
         let last = sealed.last().map_or(newest, |framed| &framed.listing.info.header);
         let (mut owed, mut frames) = (LastLedger::owed_after(&ledgers, last), Remains::default());
+        let mut loss = None;
         if let Some(owed) = &mut owed {
             for slot in BTreeSet::from_iter(owed.slots()) {
                 frames.merge(survey.remains(slot).await?);
             }
-            frames = owed.limit_to(frames);
+            let kept = match self.rehearse(owed, &frames, &sealed).await {
+                Err(Error::State(cause)) if self.consent.force => {
+                    loss = Some(format!(
+                        "every receipt after a lost frame, since the state cannot be read: {cause}"
+                    ));
+                    AllKept::new()
+                }
+                kept => kept?,
+            };
+            frames = owed.limit_to(frames, kept);
         }
         let gap = owed.as_mut().and_then(|owed| owed.gap.take());
-        Ok(Sequel { parent, ledgers, sealed, owed, gap, frames, loss: None })
+        Ok(Sequel { parent, ledgers, sealed, owed, gap, frames, loss })
+    }
+
+    async fn rehearse(&self, owed: &Owed, left: &Remains, sealed: &[Framed]) -> Result<AllKept> {
+        if !owed.has_frames_after_gap(left) {
+            return Ok(AllKept::new());
+        }
+        let listed = owed.frames.iter().filter_map(|it| Some((it.hash, left.frames.get(&it.hash)?.clone())));
+        let rehearsal = Rehearsal {
+            params: self.cluster.params.clone(),
+            reorg: owed.reorg.clone(),
+            remains: Remains { frames: listed.collect(), ..Remains::default() },
+            sealed: Vec::from_iter(sealed.iter().flat_map(|Framed { listing, remains }| {
+                listing.frames.iter().map(|frame| remains.frames[&frame.hash].clone())
+            })),
+        };
+        let (past, slot) = (self.past.clone(), self.newest.slot());
+        let run = tokio::task::spawn_blocking(move || rehearsal.run(|chain, keys| past(chain, slot, keys)));
+        run.await.map_err(|panic| Error::State(panic.into()))?.map_err(Error::State)
     }
 
     /// The whole records that follow the newest final one, and that no reorg or restore dropped. Verifiers judge them again.
@@ -217,7 +249,8 @@ mod tests {
                 let inventory = Inventory { disk: node.into(), holdings, ledger, pieces, unused_branch: 1 };
                 round.inventories.insert(node.into(), inventory);
             }
-            let plan = Plan::make(&cluster, &round, &[], Consent::default()).await.unwrap();
+            let past: PastState = Arc::new(|_, _, _| unreachable!("no frame is lost"));
+            let plan = Plan::make(&cluster, &round, &[], Consent::default(), &past).await.unwrap();
             let ledger = Ledger::decode(plan.ledger().unwrap()).unwrap();
             assert_eq!(ledger.listing(2).unwrap().info.header, announced.header);
         }

@@ -71,7 +71,9 @@ impl Old {
 
     /// Gives the report or the refusal.
     async fn restore(&self) -> String {
-        match plan(&self.cluster, &self.archive, &[], &[], &["log-0".into()], self.consent).await {
+        let past: flotilla_restore::PastState =
+            std::sync::Arc::new(|_, _, _| unreachable!("no frame is lost"));
+        match plan(&self.cluster, &self.archive, &[], &[], &["log-0".into()], self.consent, &past).await {
             Ok(plan) => plan.apply(&self.archive, Vec::new()).await.unwrap(),
             Err(refusal) => refusal.to_string(),
         }

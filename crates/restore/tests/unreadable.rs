@@ -69,7 +69,9 @@ impl Gapped {
     async fn restore(&self, to: Option<usize>, force: bool) -> Result<String, String> {
         let consent =
             Consent { to: to.map(|slot| Point::of(&self.headers[slot])), force, ..Consent::default() };
-        let plan = plan(&self.cluster, &self.archive, &[], &[], &["log-0".into()], consent).await;
+        let past: flotilla_restore::PastState =
+            std::sync::Arc::new(|_, _, _| unreachable!("no frame is lost"));
+        let plan = plan(&self.cluster, &self.archive, &[], &[], &["log-0".into()], consent, &past).await;
         Ok(plan.map_err(|refusal| refusal.to_string())?.apply(&self.archive, Vec::new()).await.unwrap())
     }
 }

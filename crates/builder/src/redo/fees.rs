@@ -3,9 +3,9 @@
 //! Fees commute, so the recipient's account is owed only if a revoked transaction had another use for it. A frame's write
 //! does not show that. So a frame with such a use also lists a marker: a read of the recipient's last storage slot.
 
-use alloy_primitives::{Address, U256};
+use alloy_primitives::Address;
 use flotilla_engine::Outcome;
-use flotilla_protocol::{Changes, Key, Redo, RedoSource, Settings, SlotEnv, weight};
+use flotilla_protocol::{Key, Redo, RedoSource, Settings, SlotEnv, weight};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct FeeRecipient(pub Address);
@@ -29,11 +29,7 @@ impl FeeRecipient {
     pub fn mark_uses(outcome: &mut Outcome, env: &SlotEnv) {
         let Some(marker) = Self::under(env.settings).map(Self::marker) else { return };
         for chain in outcome.coinbase_used.iter() {
-            let Changes { reads, writes } = outcome.batch.changes.entry(chain).or_default();
-            if let Err(place) = reads.binary_search(&marker)
-                && writes.binary_search_by_key(&marker, |(key, _)| *key).is_err()
-            {
-                reads.insert(place, marker);
+            if outcome.batch.changes.entry(chain).or_default().add_read(marker) {
                 outcome.load.weight += weight::KEY;
             }
         }
@@ -44,6 +40,6 @@ impl FeeRecipient {
     }
 
     pub(super) fn marker(self) -> Key {
-        Key::Storage(self.0, U256::MAX)
+        Key::fee_marker(self.0)
     }
 }

@@ -2,19 +2,22 @@
 
 use crate::{
     archives, bridged,
-    cluster_dir::ClusterDir,
+    cluster_dir::{ClusterDir, GenesisSource},
     files, local, node_lock,
     revocations_file::{self, read_revocations},
+    scratch,
 };
 use anyhow::{Context, Result, bail, ensure};
 use flotilla_archive::Archive;
+use flotilla_exports::Past;
 use flotilla_protocol::{
     RecordHeader,
     cluster::{Cluster, NodeSpec},
     codec,
 };
-use flotilla_restore::{Consent, Disk, Error, Point, Void, storing_nodes};
-use std::{fs, net::IpAddr, os::unix::fs::MetadataExt, path::PathBuf};
+use flotilla_restore::{Consent, Disk, Error, PastState, Point, Void, storing_nodes};
+use std::{fs, net::IpAddr, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
+use tokio::runtime::Handle;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Step {
@@ -106,7 +109,10 @@ pub async fn run(
     let consent =
         bridged::limit(&dir, Consent { to, force, replace_log, longest_stop_days, ..Consent::default() })
             .context("no node's data was changed: cannot read the bridge's last checkpoint")?;
-    let plan = flotilla_restore::plan(&cluster, &archive, &disks, &remembered, &without, consent)
+    let (genesis, scratch) = (GenesisSource::new(&dir), scratch::or_default(None));
+    let past = Past::new(archive.clone(), cluster.params.clone(), genesis, scratch, Handle::current());
+    let past: PastState = Arc::new(move |chain, slot, keys| Ok(past.values(chain, slot, keys)?));
+    let plan = flotilla_restore::plan(&cluster, &archive, &disks, &remembered, &without, consent, &past)
         .await
         .map_err(explain)?;
     // Enough voters may get their logs to start, though this run fails.

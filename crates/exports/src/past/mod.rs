@@ -8,6 +8,7 @@ mod parts;
 mod spool;
 #[cfg(test)]
 mod tests;
+mod values;
 mod witnesses;
 mod words;
 

@@ -163,6 +163,11 @@ impl World {
                 words.get(U256::from(number)).unwrap().unwrap_or(self.states[0].get(&key(number)).as_word());
             assert_eq!(word, state.get(&key(number)).as_word());
         }
+        let keys = Vec::from_iter((0..320).map(key));
+        assert_eq!(
+            self.past.values(CHAIN, first, &keys).unwrap(),
+            Vec::from_iter(keys.iter().map(|it| state.get(it)))
+        );
     }
 }
 

@@ -272,7 +272,7 @@ pub(super) fn stop_once_finality_has(cluster: &mut Cluster) {
 }
 
 #[test]
-fn a_lost_frame_costs_no_nonce_and_later_transactions_are_listed_to_be_sent_again() {
+fn a_lost_frame_voids_only_what_needed_it_and_that_is_listed_to_be_sent_again() {
     let mut network =
         Network { cluster: Cluster::up(&["--log-nodes", "5", "--slot-ms", "1000"]), told: Vec::new() };
     network.await_final(1);
@@ -280,7 +280,8 @@ fn a_lost_frame_costs_no_nonce_and_later_transactions_are_listed_to_be_sent_agai
     let gateway = network.cluster.gateway(0);
     let payments = Vec::from_iter((0..30).map(|nonce| payment(0, nonce, 1, 1)));
     let unrelated = Vec::from_iter((1..10).map(|from| payment(from, 0, 1, 1)));
-    payments.iter().chain(&unrelated).for_each(|signed| drop(gateway.send(signed)));
+    payments.iter().for_each(|signed| drop(gateway.send(signed)));
+    let receipts = Vec::from_iter(unrelated.iter().map(|signed| gateway.send(signed)));
     stop_once_finality_has(&mut network.cluster);
     network.lose(&CHAIN_NODES);
     network.save("saved");
@@ -295,18 +296,27 @@ fn a_lost_frame_costs_no_nonce_and_later_transactions_are_listed_to_be_sent_agai
             continue;
         };
         let lines = fs::read_to_string(file).unwrap();
-        let sent = Vec::from_iter(payments.iter().chain(&unrelated));
-        let (redone, void) = sent.split_at(sent.len() - lines.lines().count());
+        assert!(unrelated.iter().all(|signed| !lines.contains(&signed.raw.to_string())), "{lines}");
+        let (redone, void) = payments.split_at(payments.len() - lines.lines().count());
         for (line, signed) in lines.lines().zip(void) {
             assert!(line == "lost" || line == signed.raw.to_string(), "{lines}");
         }
         listed = lines.matches("0x").count();
         if listed > 0 {
+            // The second run has the first's frames too.
+            network.restore(0, &["--replace-log"]);
             network.cluster.resume(&[]);
             network.await_final(network.cluster.status()["sealed_slot"].as_u64().unwrap() + 1);
             let gateway = network.cluster.gateway(0);
             assert!(redone.iter().all(|signed| gateway.receipt(signed.home, signed)["status"] == "0x1"));
+            for (signed, old) in unrelated.iter().zip(&receipts) {
+                let new = gateway.receipt(signed.home, signed);
+                ["status", "gasUsed", "blockNumber"]
+                    .iter()
+                    .for_each(|it| assert_eq!(new[it], old[it], "{new}"));
+            }
             assert!(void.iter().all(|signed| gateway.send(signed)["status"] == "0x1"));
+            exits(0, &mut network.cluster.command(&["check", "--records-only"]));
             break;
         }
     }
