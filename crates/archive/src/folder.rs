@@ -3,18 +3,25 @@
 //! So an absence here may be a mount that is missing. It suits objects that their readers know by hash.
 
 use crate::{
-    ArchiveError, Entries, Location, S3Keys,
+    Archive, ArchiveError, Entries, Location, S3Keys,
     store::{Existing, Store},
 };
 use bytes::Bytes;
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
-pub struct Folder(Store);
+pub struct Folder(Arc<Store>);
+
+impl Archive {
+    /// The top of each archive. These do need their ids.
+    pub fn roots(&self) -> Vec<Folder> {
+        self.stores.iter().cloned().map(Folder).collect()
+    }
+}
 
 impl Folder {
     /// Contacts nothing.
     pub fn open(url: &str, keys: Option<S3Keys>) -> Result<Self, ArchiveError> {
-        Store::open_without_id(&Location::parse(url)?, keys.as_ref()).map(Self)
+        Store::open_without_id(&Location::parse(url)?, keys.as_ref()).map(|store| Self(store.into()))
     }
 
     pub fn name(&self) -> &str {

@@ -3,6 +3,7 @@
 //! | Object | Holds |
 //! |---|---|
 //! | `id` | random text from [`init`]. An archive is used only while this matches the `id` in its URL |
+//! | `imported/` | a copy of the state that the network began with, if that was imported |
 //! | `<genesis hash>/<slot>.record` | a final record |
 //! | `<genesis hash>/<slot>.stranded-<hash>` | what was set aside or mended |
 //! | `<genesis hash>/shards/` | chain nodes' objects |

@@ -149,7 +149,14 @@ impl Archive {
         self.set_aside_noting(&[slot], async |_| Ok(())).await
     }
 
-    /// The same for several. Before any leaves an archive, `note` gets the names that they have there.
+    /// All that was ever set aside or mended.
+    pub async fn all_stranded(&self) -> Result<Vec<Stranded>, ArchiveError> {
+        let parse =
+            |name: String| Some(Stranded { slot: name.split_once(".stranded-")?.0.parse().ok()?, name });
+        Ok(self.names_in(&self.folder).await?.into_iter().filter_map(parse).collect())
+    }
+
+    /// [Sets](Self::set_aside) several aside. Before any leaves an archive, `note` gets the names that they have there.
     pub async fn set_aside_noting(
         &self,
         slots: &[Slot],

@@ -3,7 +3,11 @@
 //! An object is named by its contents, so a writer may count on one that it finds there. It is therefore *retired*
 //! before it is deleted: readers still find it, and writers do not.
 
-use crate::{Archive, ArchiveError, error::optional, store::Existing};
+use crate::{
+    Archive, ArchiveError,
+    error::optional,
+    store::{Existing, Store},
+};
 use object_store::path::Path;
 use std::collections::BTreeSet;
 
@@ -22,7 +26,9 @@ impl Archive {
     /// A claim never expires, since a runner that has only paused would go on deleting.
     pub async fn claim_pruning(&self, runner: &str) -> Result<(), ArchiveError> {
         let (folder, own) = (self.claims(), self.claims().join(runner));
-        self.on_each(|store| store.write(&own, runner.to_owned().into(), Existing::Keep)).await?;
+        // An empty file fits on a full disk. In a bucket it would look like a folder's marker.
+        let text = |store: &Store| if store.is_directory() { String::new() } else { runner.to_owned() };
+        self.on_each(|store| store.write(&own, text(store).into(), Existing::Keep)).await?;
         let lists = self.on_each(|store| store.list(&folder)).await?;
         match lists.into_iter().flat_map(|found| found.objects).find(|name| name != runner) {
             Some(other) => Err(ArchiveError::BeingPruned(folder.join(other).to_string())),
@@ -50,7 +56,7 @@ impl Archive {
                 Err(error) if error.needs_mending() => return Ok(()),
                 bytes => bytes?,
             };
-            store.write(retired, bytes.clone().into(), Existing::Keep).await?;
+            store.duplicate(path, retired, bytes.clone()).await?;
             if store.read_whole(retired).await? == bytes {
                 optional(store.delete(path).await)?;
             }

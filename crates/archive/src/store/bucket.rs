@@ -10,12 +10,14 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::ready};
 use md5::{Digest, Md5};
 use object_store::{
-    ClientConfigKey, Error, ObjectStore, ObjectStoreExt, PutMode, PutPayload, RetryConfig, RetryError,
+    Attribute, ClientConfigKey, Error, GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode,
+    PutOptions, PutPayload, RetryConfig, RetryError,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
     prefix::PrefixStore,
 };
 use std::{
+    borrow::Cow,
     collections::BTreeSet,
     ops::Range,
     sync::{
@@ -26,6 +28,8 @@ use std::{
 };
 use tokio::{runtime::Handle, sync::oneshot};
 
+/// A record's hash, which the store gives even if it cannot read the bytes.
+const HASH: Attribute = Attribute::Metadata(Cow::Borrowed("blake3"));
 /// How long a large read waits for its next byte.
 const READ_SILENCE: Duration = Duration::from_secs(60);
 
@@ -39,6 +43,15 @@ pub struct Bucket {
     identity: Option<Identity>,
     had_id: AtomicBool,
     threads: Threads,
+}
+
+async fn hash_of(bytes: PutPayload) -> Result<String, ArchiveError> {
+    let hash = |bytes: PutPayload| {
+        let mut hasher = blake3::Hasher::new();
+        bytes.iter().for_each(|piece| _ = hasher.update(piece));
+        hasher.finalize().to_string()
+    };
+    compute(bytes.content_length() as u64, move || hash(bytes)).await
 }
 
 impl Bucket {
@@ -155,12 +168,17 @@ impl Bucket {
     }
 
     /// A bucket cannot keep an unreadable object under another name. So only the very bytes that it was written with may
-    /// take its place. Its ETag is their MD5, unless it was uploaded in parts or is encrypted with the user's keys.
+    /// take its place. Its name or [`HASH`] may show those. So does its ETag, which is their MD5 unless it was uploaded in
+    /// parts or is encrypted with the user's keys.
     async fn check_same(&self, path: &Path, bytes: PutPayload) -> Result<(), ArchiveError> {
         let size = bytes.content_length() as u64;
+        let hash = hash_of(bytes.clone()).await?;
         let md5 = compute(size, move || bytes.iter().fold(Md5::new(), Md5::chain_update).finalize()).await?;
-        let tag = self.find(path, self.client.head(path)).await?.e_tag;
-        let is_same = tag.is_some_and(|tag| tag.trim_matches('"').eq_ignore_ascii_case(&hex::encode(md5)));
+        let head = self.client.get_opts(path, GetOptions { head: true, ..GetOptions::default() });
+        let GetResult { meta, attributes, .. } = self.find(path, head).await?;
+        let is_same = path.as_ref().ends_with(&hash)
+            || attributes.get(&HASH).is_some_and(|stored| **stored == hash)
+            || meta.e_tag.is_some_and(|tag| tag.trim_matches('"').eq_ignore_ascii_case(&hex::encode(md5)));
         is_same.then_some(()).ok_or_else(|| ArchiveError::Unidentified(self.describe(path)))
     }
 
@@ -187,12 +205,16 @@ impl Bucket {
 
     async fn upload(&self, path: &Path, bytes: PutPayload, existing: Existing) -> Result<(), ArchiveError> {
         let mode = if existing == Existing::Keep { PutMode::Create } else { PutMode::Overwrite };
+        let mut options = PutOptions::from(mode);
+        if self.identity.is_some() && path.extension() == Some("record") {
+            options.attributes.insert(HASH, hash_of(bytes.clone()).await?.into());
+        }
         let outcome = if bytes.content_length() as u64 > BULK_BYTES {
             // The client hashes the bytes as it is polled, which takes tens of milliseconds.
             let (client, path) = (self.bulk_writer.clone(), path.clone());
-            self.on_own_thread(async move { client.put_opts(&path, bytes, mode.into()).await }).await?
+            self.on_own_thread(async move { client.put_opts(&path, bytes, options).await }).await?
         } else {
-            self.client.put_opts(path, bytes, mode.into()).await
+            self.client.put_opts(path, bytes, options).await
         };
         match outcome {
             // This also stands for a conflict with another write, which may yet fail.

@@ -96,6 +96,18 @@ impl Directory {
         self.run(path, move |root, path| write(root, path, &bytes, existing)).await
     }
 
+    pub async fn link(&self, path: &Path, second: &Path) -> Result<(), ArchiveError> {
+        let second = second.to_string();
+        self.run(path, move |root, path| {
+            let (folder, name) = make_folders(root, &second)?;
+            match linkat(root, path, &folder, name, AtFlags::empty()) {
+                Ok(()) | Err(Errno::EXIST) => folder.sync_all(),
+                Err(error) => Err(error.into()),
+            }
+        })
+        .await
+    }
+
     pub async fn delete(&self, path: &Path) -> Result<(), ArchiveError> {
         self.run(path, |root, path| Ok(unlinkat(root, path, AtFlags::empty())?)).await
     }
@@ -172,15 +184,22 @@ fn read(root: &File, path: &str, range: Range<u64>, mut bytes: Vec<u8>) -> io::R
     Ok(bytes.into())
 }
 
-fn write(folder: &File, path: &str, bytes: &PutPayload, existing: Existing) -> io::Result<()> {
-    if let Some((inner, rest)) = path.split_once('/') {
-        match mkdirat(folder, inner, Mode::from_raw_mode(0o777)) {
+/// Gives the last of those on a path, and the name in it.
+fn make_folders<'a>(root: &File, mut path: &'a str) -> io::Result<(File, &'a str)> {
+    let mut folder = root.try_clone()?;
+    while let Some((inner, rest)) = path.split_once('/') {
+        match mkdirat(&folder, inner, Mode::from_raw_mode(0o777)) {
             Ok(()) => folder.sync_all()?,
             Err(Errno::EXIST) => {}
             Err(error) => return Err(error.into()),
         }
-        return write(&open(folder, inner)?, rest, bytes, existing);
+        (folder, path) = (open(&folder, inner)?, rest);
     }
+    Ok((folder, path))
+}
+
+fn write(root: &File, path: &str, bytes: &PutPayload, existing: Existing) -> io::Result<()> {
+    let (ref folder, path) = make_folders(root, path)?;
     let staged = format!("{path}#{}", rand::random::<u64>());
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
     let mut file = File::from(openat(folder, &staged, flags, Mode::from_raw_mode(0o666))?);

@@ -165,6 +165,16 @@ impl Store {
         })
     }
 
+    /// Gives the object that has these bytes a second name, unless that is taken. In a directory it takes no room.
+    pub async fn duplicate(&self, path: &Path, second: &Path, bytes: Bytes) -> Result<(), ArchiveError> {
+        let Kind::Directory(directory) = &self.kind else {
+            return self.write(second, bytes.into(), Existing::Keep).await;
+        };
+        tokio::time::timeout(CALL_TIMEOUT, directory.link(path, second))
+            .await
+            .or(Err(ArchiveError::Silent))?
+    }
+
     pub async fn delete(&self, path: &Path) -> Result<(), ArchiveError> {
         call!(self, CALL_TIMEOUT, delete(path))
     }

@@ -30,6 +30,8 @@ pub struct MockS3 {
     pub url: String,
     pub objects: Mutex<BTreeMap<String, Vec<u8>>>,
     pub faults: Mutex<Faults>,
+    /// By key, the headers that it was put with.
+    pub metadata: Mutex<BTreeMap<String, String>>,
 }
 
 pub fn keys() -> Option<S3Keys> {
@@ -40,7 +42,12 @@ impl MockS3 {
     pub async fn start() -> Arc<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("s3://bucket?endpoint=http://{}&region=none", listener.local_addr().unwrap());
-        let mock = Arc::new(Self { url, objects: Mutex::default(), faults: Mutex::new(|_, _| None) });
+        let mock = Arc::new(Self {
+            url,
+            metadata: Mutex::default(),
+            objects: Mutex::default(),
+            faults: Mutex::new(|_, _| None),
+        });
         let server = mock.clone();
         tokio::spawn(async move {
             while let Ok((socket, _)) = listener.accept().await {
@@ -63,6 +70,11 @@ impl MockS3 {
         let [method, path, ..] = Vec::from_iter(head.split(' '))[..] else { panic!("{head}") };
         let key = path.trim_start_matches("/bucket/");
         let fault = self.faults.lock()(method, key);
+        if method == "PUT" && fault.is_none() {
+            let own = head.split_inclusive('\n').filter(|line| line.starts_with("x-amz-meta-"));
+            self.metadata.lock().insert(key.into(), own.collect());
+        }
+        let metadata = self.metadata.lock().get(key).cloned().unwrap_or_default();
         let (status, headers, body) = match fault {
             Some(Fault::Hang) => return socket.read_u8().await.map(drop),
             Some(Fault::Status(status)) => (status, String::new(), Vec::new()),
@@ -79,7 +91,7 @@ impl MockS3 {
             _ => body.len(),
         };
         let head = format!(
-            "HTTP/1.1 {status} -\r\n{headers}Content-Length: {}\r\nConnection: close\r\nETag: \"{tag}\"\r\n\
+            "HTTP/1.1 {status} -\r\n{headers}{metadata}Content-Length: {}\r\nConnection: close\r\nETag: \"{tag}\"\r\n\
              Last-Modified: Thu, 01 Jan 1970 00:00:00 GMT\r\n\r\n",
             body.len()
         );

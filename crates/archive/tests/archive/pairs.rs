@@ -84,3 +84,18 @@ async fn a_record_in_a_later_format_is_named_and_never_overwritten() {
     assert!(refusal.contains("000000000001.record") && refusal.contains("format version 2"), "{refusal}");
     assert_eq!(std::fs::read(path).unwrap(), later);
 }
+
+#[tokio::test]
+async fn claiming_and_retiring_write_no_byte_to_a_directory() {
+    use std::os::unix::fs::MetadataExt;
+    let (archive, dirs) = pair();
+    let folder =
+        dirs[0].path().join(format!("{:x}", flotilla_protocol::RecordHeader::genesis(&params()).hash()));
+    let stamp = |name| folder.join(name).metadata().ok().map(|it| (it.ino(), it.len()));
+    archive.put_object("state/a", "leaves".into()).await.unwrap();
+    let before = stamp("shards/state/a");
+    archive.claim_pruning("runner").await.unwrap();
+    archive.retire_object("state/a").await.unwrap();
+    assert_eq!(stamp("pruning/runner").unwrap().1, 0);
+    assert_eq!((stamp("shards/state/a"), stamp("shards/spare-retired/state/a")), (None, before));
+}

@@ -100,6 +100,8 @@ async fn an_unreadable_record_is_no_loss_and_only_its_own_bytes_take_its_place()
     let ((archive, mock), own, other) = (on_mock().await, record(vec![7; 100]), record(vec![8; 100]));
     archive.write(own.0.clone(), own.1.clone()).await.unwrap();
     let before = mock.objects.lock().clone();
+    // As an earlier release wrote it.
+    mock.metadata.lock().clear();
     *mock.faults.lock() = unreadable_records;
     let error = archive.info(1).await.unwrap_err();
     assert!(error.needs_mending() && !error.is_loss(), "{error}");
@@ -111,10 +113,21 @@ async fn an_unreadable_record_is_no_loss_and_only_its_own_bytes_take_its_place()
 }
 
 #[tokio::test]
-#[should_panic(expected = "N648: Unidentified")]
-async fn known_n648_an_unreadable_record_is_mended_though_its_etag_is_no_md5() {
+async fn an_unreadable_record_is_mended_though_its_etag_is_no_md5() {
     let ((archive, mock), (info, record)) = (on_mock().await, record(vec![7; 100]));
     archive.write(info.clone(), record.clone()).await.unwrap();
+    *mock.faults.lock() = |method, key| unreadable_records(method, key).or(Some(Fault::OpaqueTag));
+    let other = crate::support::record(vec![8; 100]);
+    assert!(matches!(archive.replace(other.0, other.1).await, Err(ArchiveError::Unidentified(_))));
+    archive.write(info, record).await.unwrap();
+}
+
+#[tokio::test]
+#[should_panic(expected = "N648: Unidentified")]
+async fn known_n648_so_is_one_that_an_earlier_release_wrote() {
+    let ((archive, mock), (info, record)) = (on_mock().await, record(vec![7; 100]));
+    archive.write(info.clone(), record.clone()).await.unwrap();
+    mock.metadata.lock().clear();
     *mock.faults.lock() = |method, key| unreadable_records(method, key).or(Some(Fault::OpaqueTag));
     archive.write(info, record).await.expect("N648");
 }
