@@ -9,3 +9,4 @@
 - **Second fix,** since lookups of unknown hashes still failed for good: with a lone archive, a node keeps a Bloom filter of each chunk. Dropping the lost rows would have answered `null` for final transactions. Its pages have checksums, so a lookup reads 4 KiB, and damage only brings the doubt back. A library's filter would be read and checked whole.
 - **Test:** `once_the_archive_is_lost_only_the_hashes_that_it_had_are_in_doubt`.
 - **Cost and limits of that:** 3 bytes a row, beside the archive's 23. A node that gets a shard after the loss asks the shard's other copies for the filters of lost chunks. It has none if it starts from a snapshot with every copy gone, or if the others' runs differ.
+- **Left:** `known_n510_…` shows the start from a snapshot. The filters would have to be in the archive, as a new kind of object that `prune` knows.

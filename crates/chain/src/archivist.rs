@@ -56,8 +56,8 @@ impl<'a> Archivist<'a> {
         let (history, dir, slot) = (stored.history.clone(), stored.dir.clone(), stored.slot);
         // A shard that is being split counts as whole, since the split may yet be called off.
         let is_part = |part: &Shard| stored.shards.iter().any(|whole| whole != part && whole.includes(*part));
-        let wholes = stored.shards.iter().filter(|shard| !is_part(shard));
-        let shards = Vec::from_iter(wholes.flat_map(|&shard| history.archived_parts(shard)));
+        let wholes = Vec::from_iter(stored.shards.iter().copied().filter(|shard| !is_part(shard)));
+        let shards = Vec::from_iter(wholes.iter().flat_map(|&shard| history.archived_parts(shard)));
         drop(stored);
         let (log, has_filters) = (&self.keeper.log, self.keeper.node.cluster.archives.len() < 2);
         let sparing = |damaged| Archiver {
@@ -83,7 +83,11 @@ impl<'a> Archivist<'a> {
                 ),
                 Work::Archive => {
                     let archiver = sparing(self.damaged.clone());
-                    (self.archive(&archiver, placement, &shards, slot).await, "cannot use the archive")
+                    let step = match wholes.iter().find(|whole| self.can_join(&history, **whole)) {
+                        Some(&whole) => self.join(&archiver, placement, whole).await,
+                        None => self.archive(&archiver, placement, &shards, slot).await,
+                    };
+                    (step, "cannot use the archive")
                 }
             };
             let pause = step.or_else(|failure| {
@@ -165,6 +169,35 @@ impl<'a> Archivist<'a> {
         }
         self.failures.remove(&shard);
         Ok(pause)
+    }
+
+    /// Whether a shard is archived in parts that are sound, and have all come equally far.
+    fn can_join(&self, history: &History, whole: Shard) -> bool {
+        let parts = history.archived_parts(whole);
+        let is_ready = |part: &Shard| {
+            let Manifest { through, is_unproved, .. } = *history.manifest(*part);
+            through == history.manifest(parts[0]).through && !is_unproved && !self.damaged.contains(part)
+        };
+        parts.len() > 1 && parts.iter().all(is_ready)
+    }
+
+    /// Copies and restores of a shard read only the manifest and snapshots of the whole.
+    async fn join(
+        &mut self,
+        archiver: &Archiver<'_>,
+        placement: &Placement,
+        whole: Shard,
+    ) -> Result<Duration, Failure> {
+        let history = archiver.history.clone();
+        let parts = history.archived_parts(whole);
+        self.is_cache_due = true;
+        let Some(manifest) = self.keeper.unless_moved(placement, archiver.join(&parts)).await? else {
+            return Ok(PAUSE);
+        };
+        self.extended.extend((manifest.through > 0).then_some(whole));
+        in_thread(move || history.set_joined_manifest(whole, manifest)).await?;
+        tracing::info!(shard = %whole, "joined the archived index of its parts");
+        Ok(Duration::ZERO)
     }
 
     fn may_snapshot(&self, shard: Shard) -> bool {

@@ -264,7 +264,8 @@ impl History {
         })
     }
 
-    /// The parts of a shard that are archived apart. It has several only if a split was called off or undone.
+    /// The parts of a shard that are archived apart. It has several only from when a split is called off or undone until
+    /// they are joined.
     pub fn archived_parts(&self, shard: Shard) -> Vec<Shard> {
         if !self.manifests.lock().keys().any(|&part| part != shard && shard.includes(part)) {
             return vec![shard];
@@ -273,12 +274,31 @@ impl History {
     }
 
     pub fn set_manifest(&self, shard: Shard, manifest: Manifest) -> Result<()> {
+        self.replace_manifests(&[], shard, manifest)
+    }
+
+    /// It takes the place of those of all its parts.
+    pub fn set_joined_manifest(&self, shard: Shard, manifest: Manifest) -> Result<()> {
+        let is_part = |part: &Shard| *part != shard && shard.includes(*part);
+        let parts = Vec::from_iter(self.manifests.lock().keys().copied().filter(is_part));
+        self.replace_manifests(&parts, shard, manifest)?;
+        self.set_draft(shard, None)
+    }
+
+    fn replace_manifests(&self, old: &[Shard], shard: Shard, manifest: Manifest) -> Result<()> {
         let mut batch = self.batch();
+        for key in
+            old.iter().flat_map(|&old| [MANIFEST_KEY, PROVED_KEY, DRAFT_KEY].map(|name| key_of(name, old)))
+        {
+            batch.rows.remove(&self.head, key);
+        }
         batch.rows.insert(&self.head, key_of(MANIFEST_KEY, shard), codec::encode(&(shard, &manifest)));
         let proved = if manifest.is_unproved { 0 } else { manifest.through };
         batch.rows.insert(&self.head, key_of(PROVED_KEY, shard), codec::encode(&proved));
         batch.commit()?;
-        self.manifests.lock().insert(shard, manifest.into());
+        let mut manifests = self.manifests.lock();
+        manifests.retain(|shard, _| !old.contains(shard));
+        manifests.insert(shard, manifest.into());
         Ok(())
     }
 

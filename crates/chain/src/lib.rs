@@ -62,7 +62,7 @@ pub use holds::hold;
 pub use label::check_network;
 pub use ledger::Ledger;
 pub use legacy::{Unheaded, describe, rehead};
-pub use prune::{PruneError, Pruned, Reader, prune};
+pub use prune::{PruneError, Pruned, Reader, gone_records, is_gone, prune};
 pub use salvage::{ChainDisk, Soundness, StoredSlot, check_newest_of_snapshot, check_snapshot};
 pub use snapshot::{snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources};
 pub use state::leaves;

@@ -12,7 +12,7 @@
 use crate::{
     census::{Census, CensusError},
     holds,
-    salvage::{Soundness, check_snapshot, read_snapshot},
+    salvage::{Soundness, check_snapshot, has_chunks, read_snapshot},
     snapshot::{
         SNAPSHOTS, shard_of_folder, snapshot_belongs_to, snapshot_folder, snapshot_slots, snapshot_sources,
     },
@@ -20,7 +20,10 @@ use crate::{
 use flotilla_archive::{Archive, ArchiveError, retired_name};
 use flotilla_protocol::{Shard, Slot};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 /// The second is for when the newest turns out wrong.
 const KEPT: usize = 2;
@@ -53,6 +56,61 @@ pub enum Reader {
         name: String,
         folder: String,
     },
+}
+
+impl fmt::Display for Reader {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Restore => f.write_str("a restore"),
+            Self::Escape => f.write_str("an escape from the bridge"),
+            Self::Holder { name, folder } => write!(f, "{}, held by {folder}", name.escape_debug()),
+        }
+    }
+}
+
+/// Each with the slot that it reads.
+fn readers_of(escapes_at: Option<Slot>, holds: &[holds::Hold]) -> Vec<(Reader, Slot)> {
+    let holders = holds
+        .iter()
+        .map(|it| (Reader::Holder { name: it.reader.clone(), folder: it.folder.clone() }, it.slot));
+    [(Reader::Restore, Slot::MAX)]
+        .into_iter()
+        .chain(escapes_at.map(|it| (Reader::Escape, it)))
+        .chain(holders)
+        .collect()
+}
+
+/// Whether every archive lacks a record, or has it in cold storage.
+pub async fn is_gone(archive: &Archive, slot: Slot) -> Result<bool> {
+    match archive.info(slot).await {
+        Err(error) if error.is_not_found() || error.is_cold() => Ok(true),
+        found => Ok(found.map(|_| false)?),
+    }
+}
+
+/// The oldest record that a restore and each hold need, where that is gone. It goes by snapshots' names alone.
+pub async fn gone_records(
+    archive: &Archive,
+    shards: &BTreeSet<Shard>,
+    archived: Slot,
+) -> Result<Vec<(Reader, Slot)>> {
+    let (snapshots, mut gone) = (BTreeMap::from_iter(snapshots(archive).await?), Vec::new());
+    for (reader, slot) in readers_of(None, &holds::latest(archive).await?) {
+        let newest = |source| {
+            snapshots
+                .get(&source)?
+                .iter()
+                .filter_map(|name| snapshot_slots(name))
+                .filter(|it| it.0 <= slot)
+                .max()
+        };
+        let first_of = |shard: &Shard| snapshot_sources(*shard).find_map(newest).map_or(1, |it| it.1.max(1));
+        let first = shards.iter().map(first_of).min().unwrap_or(1);
+        if first <= archived && is_gone(archive, first).await? {
+            gone.push((reader, first));
+        }
+    }
+    Ok(gone)
 }
 
 #[derive(Debug, PartialEq)]
@@ -92,13 +150,7 @@ async fn sweep(
 ) -> Result<Pruned> {
     let mut candidates = objects_in(archive, str::to_owned).await?;
     let (Census { objects: needs, shards, .. }, holds) = (census().await?, holds::latest(archive).await?);
-    let mut readers = vec![(Reader::Restore, Slot::MAX)];
-    readers.extend(escapes_at.map(|slot| (Reader::Escape, slot)));
-    readers.extend(
-        holds
-            .iter()
-            .map(|it| (Reader::Holder { name: it.reader.clone(), folder: it.folder.clone() }, it.slot)),
-    );
+    let mut readers = readers_of(escapes_at, &holds);
     let Sorted { outdated, first_records } =
         sort_snapshots(archive, readers.iter().map(|(_, slot)| *slot)).await?;
     for (_, slot) in &mut readers {
@@ -184,7 +236,7 @@ async fn sort_snapshots(archive: &Archive, read: impl Iterator<Item = Slot> + Cl
             dated.extend((is_own != Some(false)).then_some((slot, (name, indexed, is_own.is_some()))));
         }
         dated.sort();
-        // Each that stays, and whether it is whole.
+        // Each that stays, whether it is whole, and whether it counts as that.
         let mut kept = BTreeMap::new();
         for slot in read.clone() {
             let mut whole = 0;
@@ -193,13 +245,16 @@ async fn sort_snapshots(archive: &Archive, read: impl Iterator<Item = Slot> + Cl
                     break;
                 }
                 if !kept.contains_key(name) {
-                    kept.insert(
-                        name,
-                        is_own && check_snapshot(archive, shard, name).await? == Soundness::Whole,
-                    );
+                    let older = dated.iter().map(|(_, (name, ..))| *name).take_while(|older| *older != name);
+                    let verdict = match is_own {
+                        true => judge(archive, shard, name, &Vec::from_iter(older)).await?,
+                        false => (false, false),
+                    };
+                    kept.insert(name, verdict);
                 }
-                whole += usize::from(kept[name]);
-                if kept[name] && taken <= slot {
+                let (is_whole, counts) = kept[name];
+                whole += usize::from(counts);
+                if is_whole && taken <= slot {
                     sorted.first_records.insert((shard, slot), indexed.max(1));
                 }
             }
@@ -208,6 +263,21 @@ async fn sort_snapshots(archive: &Archive, read: impl Iterator<Item = Slot> + Cl
         sorted.outdated.extend(outdated.map(|name| format!("{}/{name}", snapshot_folder(shard))));
     }
     Ok(sorted)
+}
+
+/// Whether a snapshot is whole, and whether it lacks at most index that every `older` one lacks too, as after the loss of
+/// a lone archive.
+async fn judge(archive: &Archive, shard: Shard, name: &str, older: &[&String]) -> Result<(bool, bool)> {
+    let soundness = check_snapshot(archive, shard, name).await?;
+    let (Soundness::StateOnly, Some(own)) = (soundness, read_snapshot(archive, shard, name).await?) else {
+        return Ok((soundness == Soundness::Whole, soundness == Soundness::Whole));
+    };
+    let mut unshared = BTreeMap::new();
+    for name in older {
+        let index = read_snapshot(archive, shard, name).await?.map(|it| it.index).unwrap_or_default();
+        unshared.extend(own.index.chunks().filter(|chunk| !index.has(chunk)).map(|chunk| (chunk.id, chunk)));
+    }
+    Ok((false, has_chunks(archive, unshared.into_values().collect()).await?))
 }
 
 /// Fails if one that stays is damaged, since a copy of it may yet be put back.

@@ -5,6 +5,7 @@ use crate::{
     error::Result,
     files::StoreDir,
     history::History,
+    index::Chunk,
     legacy::Unheaded,
     records,
     snapshot::{self, Snapshot, snapshot_folder},
@@ -158,9 +159,12 @@ pub async fn check_newest_of_snapshot(
         let left = rows.saturating_sub(chunk.rows.into());
         std::mem::replace(&mut rows, left) > 0
     });
-    let chunks = stream::iter(newest).map(async |chunk| {
+    Ok(if has_chunks(archive, newest).await? { Soundness::Whole } else { Soundness::StateOnly })
+}
+
+pub(crate) async fn has_chunks(archive: &Archive, chunks: Vec<&Chunk>) -> Result<bool, ArchiveError> {
+    let chunks = stream::iter(chunks).map(async |chunk| {
         archive.whole_object(&chunk.object(), |bytes| chunk.decode(bytes).is_some()).await
     });
-    let has_index = chunks.buffered(OBJECTS_AT_ONCE).try_all(is_there).await?;
-    Ok(if has_index { Soundness::Whole } else { Soundness::StateOnly })
+    chunks.buffered(OBJECTS_AT_ONCE).try_all(async |object| object.is_some()).await
 }

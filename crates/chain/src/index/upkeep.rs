@@ -93,6 +93,22 @@ impl Archiver<'_> {
         self.append(shard, Manifest { through, ..manifest }, drafts).await.map(Some)
     }
 
+    /// One manifest for parts that are in order, and archived through the same slot. They may share chunks, so each
+    /// one's rows are written again.
+    pub async fn join(&self, parts: &[Shard]) -> Result<Manifest, Failure> {
+        let mut joined = Manifest { through: self.history.manifest(parts[0]).through, ..Manifest::default() };
+        for series in [Series::Entries, Series::Drops] {
+            let mut run = Run::default();
+            for &part in parts {
+                let own = self.history.manifest(part).within(part);
+                assert!(own.through == joined.through && !own.is_unproved);
+                run.0.extend(self.merge(part, series, own.runs[series as usize].clone()).await?.0);
+            }
+            joined.runs[series as usize].extend((run.rows() > 0).then_some(run));
+        }
+        Ok(joined)
+    }
+
     /// Adds a run to each series.
     pub(super) async fn append(
         &self,

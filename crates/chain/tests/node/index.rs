@@ -323,8 +323,7 @@ async fn a_file_of_another_slots_blocks_is_never_served() {
     rig.expect_everything().await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn snapshots_and_lookups_of_new_transactions_go_on_though_the_old_index_is_lost_for_good() {
+async fn with_an_index_that_is_lost_for_good() -> Rig {
     let mut rig = Rig::with(None, Some(4)).await;
     rig.advance(6).await;
     rig.restore_log().await;
@@ -336,6 +335,36 @@ async fn snapshots_and_lookups_of_new_transactions_go_on_though_the_old_index_is
     }
     fs::remove_dir_all(rig.archived().join("shards/snapshots")).unwrap();
     rig.start("whole", Filled(0)).await;
+    rig
+}
+
+/// Next to a transaction of the first slots, so a lost chunk could have it.
+fn beside_lost_ones(rig: &Rig, through: Slot) -> Vec<Sought> {
+    let beside = |part: &Part| {
+        let mut hash = part.entries[0].context.hash;
+        hash.0[15] ^= 1;
+        Sought::new(part.chain, hash, through)
+    };
+    (1..=4).flat_map(|slot| rig.model.at(slot).frames.iter().flatten()).map(beside).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "N510:")]
+async fn known_n510_a_node_that_starts_from_a_snapshot_rules_out_unknown_hashes_of_a_lost_index() {
+    let mut rig = with_an_index_that_is_lost_for_good().await;
+    let have_snapshots = async |rig: &Rig| all_shards().into_iter().all(|it| !rig.snapshots(it).is_empty());
+    rig.advance_until("each shard has a snapshot", have_snapshots).await;
+    rig.wipe("whole").await;
+    rig.place(&[("left", &[]), ("right", &[])], true).await;
+    rig.start("whole", Filled(0)).await;
+    let last = rig.wait_for_final("whole").await;
+    sleep(Duration::from_secs(2)).await;
+    rig.ask("whole", Locate(beside_lost_ones(&rig, last))).await.expect("N510");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshots_and_lookups_of_new_transactions_go_on_though_the_old_index_is_lost_for_good() {
+    let mut rig = with_an_index_that_is_lost_for_good().await;
     // By the fifth, the lost run is due to be merged.
     let shard = all_shards()[0];
     rig.advance_until("it has taken snapshots", async |rig| rig.snapshots(shard).len() > 4).await;
@@ -348,18 +377,17 @@ async fn snapshots_and_lookups_of_new_transactions_go_on_though_the_old_index_is
     assert!(locate(1).await.is_err(), "a lost transaction was called unknown");
     assert_eq!(locate(last).await.unwrap()[0].location.unwrap().slot, last);
 
-    // Each is next to a lost one, so a lost chunk could have it.
-    let beside = |part: &Part| {
-        let mut hash = part.entries[0].context.hash;
-        hash.0[15] ^= 1;
-        Sought::new(part.chain, hash, last)
-    };
-    let unknown =
-        Vec::from_iter((1..=4).flat_map(|slot| rig.model.at(slot).frames.iter().flatten()).map(beside));
+    let unknown = beside_lost_ones(&rig, last);
     let none = Ok(vec![Sighting::default(); unknown.len()]);
     assert_eq!(rig.ask("whole", Locate(unknown.clone())).await, none);
     rig.place(&[("left", &all_shards()), ("right", &[])], true).await;
     rig.start("left", Filled(0)).await;
     let is_sure = async |rig: &Rig| rig.ask("left", Locate(unknown.clone())).await == none;
     rig.advance_until("a new copy has the filters", is_sure).await;
+
+    rig.start("right", Filled(0)).await;
+    let census = async || flotilla_chain::Census::take(&rig.log.operator(), &rig.log.nodes.operator()).await;
+    let oldest = rig.snapshots(shard)[0].clone();
+    flotilla_chain::prune(rig.log.archive.as_ref().unwrap(), "runner", None, census, false).await.unwrap();
+    assert!(!oldest.exists() && rig.snapshots(shard).len() >= 2, "every snapshot lacks the same chunks");
 }

@@ -282,6 +282,31 @@ async fn a_split_that_is_undone_loses_no_row_of_the_index() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_shard_whose_split_is_undone_gets_snapshots_with_all_of_its_index() {
+    let (whole, mut rig) = (Shard { chain: SPLIT, bits: 0, index: 0 }, Rig::with(None, Some(4)).await);
+    rig.start("whole", GENESIS).await;
+    let [joined, halves] = [0, 1].map(|bits| {
+        Vec::from_iter(all_shards().into_iter().filter(|it| it.chain != SPLIT).chain(Shard::all(SPLIT, bits)))
+    });
+    for shards in [&joined, &halves, &joined] {
+        let mut shards = shards.clone();
+        shards.sort();
+        rig.place(&[("whole", &shards), ("left", &[]), ("right", &[])], true).await;
+        rig.advance_until_holds("whole", &shards).await;
+        let (slot, placed) = (rig.model.newest(), *shards.iter().find(|it| whole.includes(**it)).unwrap());
+        let is_new = |path: &PathBuf| {
+            path.file_name().unwrap().to_str().unwrap()[..12].parse::<Slot>().unwrap() > slot
+        };
+        rig.advance_until("it has a snapshot", async |rig| rig.snapshots(placed).iter().any(is_new)).await;
+    }
+    rig.expect_everything().await;
+    rig.wipe("whole").await;
+    rig.start("whole", Filled(0)).await;
+    rig.advance(2).await;
+    rig.expect_everything().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn with_every_copy_lost_a_node_starts_from_the_newest_snapshot_that_has_the_verified_root() {
     let mut rig = Rig::with_snapshots().await;
 

@@ -179,3 +179,29 @@ async fn a_slot_from_before_every_snapshot_keeps_the_oldest_and_every_record() {
     assert!(after[..2] == before[..2] && after[2] != before[2], "{before:?} became {after:?}");
     assert_eq!(pruned.readers[1], (Reader::Escape, 1));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_record_that_a_hold_needs_is_missed_and_an_older_one_is_not() {
+    let rig = Rig::with_old_snapshots().await;
+    let (archive, shards) = (rig.log.archive.as_ref().unwrap(), all_shards().into_iter().collect());
+    let gone = async || flotilla_chain::gone_records(archive, &shards, Slot::MAX).await.unwrap();
+    hold(&rig.log.operator(), "a reader", 0).await.unwrap();
+    assert_eq!(gone().await, []);
+    // The log would write it again, so this is a copy of the archive that has only the names.
+    let copy = tempfile::tempdir().unwrap();
+    let lacking = flotilla_log_server::testing::archive_in(&[copy.path()], &rig.log.nodes.cluster.params);
+    let top = ["snapshots", "holds"].map(|folder| rig.archived().join("shards").join(folder));
+    for folder in top.iter().flat_map(|top| fs::read_dir(top).unwrap()) {
+        for path in fs::read_dir(folder.unwrap().path()).unwrap().map(|file| file.unwrap().path()) {
+            let name = path.strip_prefix(rig.archived().join("shards")).unwrap().to_str().unwrap();
+            if !name.contains('#') {
+                lacking.put_object(name, "a reader".into()).await.unwrap();
+            }
+        }
+    }
+    let gone = async || flotilla_chain::gone_records(&lacking, &shards, Slot::MAX).await.unwrap();
+    let [(Reader::Restore, first @ 2..), (Reader::Holder { .. }, 1)] = gone().await[..] else { panic!() };
+    let (info, record) = archive.record(first).await.unwrap();
+    lacking.write(info, record).await.unwrap();
+    assert!(matches!(gone().await[..], [(Reader::Holder { .. }, 1)]));
+}

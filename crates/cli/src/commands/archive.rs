@@ -3,7 +3,7 @@
 use crate::{archives, bridged, cluster_dir::ClusterDir, operator::Operator};
 use anyhow::{Context, Result, ensure};
 use flotilla_archive::{Archive, Location, S3Keys, init};
-use flotilla_chain::{Census, Pruned, Reader};
+use flotilla_chain::{Census, Pruned};
 use flotilla_protocol::cluster::Cluster;
 use std::{fs::File, os::unix::fs::MetadataExt, path::PathBuf};
 
@@ -60,13 +60,12 @@ async fn prune(location: &Location, dir: &ClusterDir, is_dry_run: bool) -> Resul
     println!("{verb} {snapshots} snapshots and {objects} objects of state and index in {archive}");
     let oldest = readers.iter().map(|(_, first)| first).min().expect("a restore is a reader");
     println!("keep every record from {oldest:012}.record on");
+    let archived = log.status().await?.archived;
     for (reader, first) in readers {
-        let name = match reader {
-            Reader::Restore => "a restore".into(),
-            Reader::Escape => "an escape from the bridge".into(),
-            Reader::Holder { name, folder } => format!("{}, held by {folder}", name.escape_debug()),
-        };
-        println!("  {first:012} for {name}");
+        println!("  {first:012} for {reader}");
+        if first <= archived && flotilla_chain::is_gone(&archive, first).await? {
+            eprintln!("No archive has {first:012}.record, which is needed for {reader}. Put it back.");
+        }
     }
     Ok(())
 }
