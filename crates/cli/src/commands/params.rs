@@ -2,13 +2,14 @@
 
 use crate::{bridged, cluster_dir::ClusterDir, operator::Operator};
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_log::Change;
+use flotilla_log::{Change, LogClient};
 use flotilla_protocol::PriorityCall;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// How long to wait for a seal, which a builder makes at once unless it is busy with a redo.
 const SEAL_WAIT: Duration = Duration::from_secs(10);
+const ARCHIVE_WAIT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -52,6 +53,10 @@ async fn change(dir: ClusterDir, changes: Vec<Change>) -> Result<()> {
     for change in &changes {
         if let Change::PriorityCalls(calls) = change {
             print_priority_calls(calls);
+            timeout(ARCHIVE_WAIT, until_priorities_are_archived(&log)).await.context(
+                "the log has this change, but the archive lacks the priority calls, so a restore could forget them; see \
+                 `flotilla status`, and run this again to wait longer",
+            )?;
         }
     }
     match timeout(SEAL_WAIT, log.slot_with(settings)).await {
@@ -65,6 +70,12 @@ async fn change(dir: ClusterDir, changes: Vec<Change>) -> Result<()> {
         }
     }
     Ok(())
+}
+
+async fn until_priorities_are_archived(log: &LogClient) {
+    while !log.status().await.is_ok_and(|status| !status.has_unarchived_priorities) {
+        sleep(ARCHIVE_WAIT / 200).await;
+    }
 }
 
 pub fn print_priority_calls(calls: &[PriorityCall]) {

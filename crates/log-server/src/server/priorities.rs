@@ -3,6 +3,7 @@
 use super::{Archive, Voter};
 use flotilla_log::ledger::History;
 use flotilla_protocol::Priorities;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -22,10 +23,21 @@ impl ArchivedPriorities {
     pub const FOLDER: &str = "priorities";
 }
 
+/// The last list that this voter has copied. With no archive, there is nothing to wait for.
+#[derive(Default)]
+pub(super) struct Copied(Mutex<Option<Arc<Priorities>>>);
+
+impl Copied {
+    pub fn lacks(&self, list: &Priorities) -> bool {
+        self.0.lock().as_deref().is_some_and(|copied| copied != list)
+    }
+}
+
 /// The leader copies each list to the archive, where a restore finds it.
 pub(super) async fn keep(voter: &Voter, archive: Option<&Archive>) -> Infallible {
     let Some(archive) = archive else { return pending().await };
     let mut copied = None;
+    *voter.copied_priorities.0.lock() = Some(Arc::default());
     loop {
         sleep(INTERVAL).await;
         _ = voter.leading.subscribe().wait_for(|leading| *leading).await;
@@ -40,7 +52,10 @@ pub(super) async fn keep(voter: &Voter, archive: Option<&Archive>) -> Infallible
             archive.leave(ArchivedPriorities::FOLDER, list.priorities.version, &list).await
         };
         match copying.await {
-            Ok(_) => copied = Some(list),
+            Ok(_) => {
+                *voter.copied_priorities.0.lock() = Some(list.priorities.clone());
+                copied = Some(list);
+            }
             Err(error) => {
                 tracing::error!(%error, "cannot copy the priority calls to the archive");
                 sleep(20 * INTERVAL).await;

@@ -62,6 +62,7 @@ pub(super) struct Voter {
     pub wal: Wal,
     pub appends: raft::Appends,
     pub proposer: Proposer,
+    pub copied_priorities: super::priorities::Copied,
     pub streams: stream::Streams,
     pub rejoin: Rejoin,
     /// Set once it is safe to take part.
@@ -138,6 +139,7 @@ impl Voter {
             wal: wal.clone(),
             appends: Default::default(),
             proposer: Proposer::new(store),
+            copied_priorities: Default::default(),
             streams: Default::default(),
             raft: OnceLock::new(),
             mandate: Mutex::default(),

@@ -363,6 +363,7 @@ impl Ledger {
             revocations: self.revocations.version(),
             settings: self.settings(),
             priorities: self.priorities.clone(),
+            has_unarchived_priorities: false,
         }
     }
 
@@ -439,4 +440,7 @@ pub struct Status {
     pub settings: Option<Settings>,
     #[serde(default)]
     pub priorities: Arc<Priorities>,
+    /// The leader has yet to copy those to the archive.
+    #[serde(default)]
+    pub has_unarchived_priorities: bool,
 }

@@ -35,7 +35,9 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
         .add(None, |voter, _, GetStatus| async move {
             begin_history(&voter).await?;
             stream::check_impasse(&voter)?;
-            voter.read_confirmed(|ledger| ledger.status(voter.name().into())).await
+            let mut status = voter.read_confirmed(|ledger| ledger.status(voter.name().into())).await?;
+            status.has_unarchived_priorities = voter.copied_priorities.lacks(&status.priorities);
+            Ok(status)
         })
         .add(None, |voter, _, GetCommitted| async move {
             begin_history(&voter).await?;
