@@ -88,6 +88,17 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "An archive lacks records that {{ $labels.instance }} cannot write again. Its log names the slots."}
+      - alert: FlotillaArchiveLacksImports
+        expr: flotilla_log_archive_unmended_imports > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "An archive lacks imported state that {{ $labels.instance }} cannot write. Its log names the objects."}
+      - alert: FlotillaNeededRecordsGone
+        # A shard that notices takes a new snapshot within 256 slots, and voters look every ten minutes.
+        expr: max(flotilla_log_archive_needed_records_gone) > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations: {summary: "A record that a restore or a bucket of exports needs is in no archive. The voters' logs name it. Put it back."}
       - alert: FlotillaArchiveMended
         expr: increase(flotilla_log_archive_mended_total[1h]) > 0
         labels: {severity: warning}

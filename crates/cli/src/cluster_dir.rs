@@ -34,6 +34,7 @@ use serde::Deserialize;
 use std::{
     fs::File,
     io::BufReader,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -58,6 +59,14 @@ impl ClusterDir {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Differs between copies of the directory, and outlasts a change of host name or container. A clone of a whole disk
+    /// keeps it.
+    pub fn place(&self, salt: u64) -> Result<u64> {
+        let metadata = self.path.metadata()?;
+        let digest = codec::digest("machine", &(metadata.ino(), metadata.created().ok(), salt));
+        Ok(u64::from_le_bytes(*digest.first_chunk().expect("32 bytes")))
     }
 
     pub fn manifest(&self) -> PathBuf {
@@ -257,8 +266,12 @@ impl ClusterDir {
         self.save_config(cluster)
     }
 
+    pub fn write_targets(&self, cluster: &Cluster) -> Result<()> {
+        files::publish_json(&self.path.join("targets.json"), &monitor::targets(&cluster.nodes))
+    }
+
     pub fn save_config(&self, cluster: &Cluster) -> Result<()> {
-        files::publish_json(&self.path.join("targets.json"), &monitor::targets(&cluster.nodes))?;
+        self.write_targets(cluster)?;
         files::write(&self.config(), toml::to_string(&self.as_stored(cluster)?)?)
     }
 
@@ -364,7 +377,8 @@ impl ClusterDir {
 
     /// All of slot 0 on these chains: the listed accounts, the population and what was imported.
     pub fn genesis_state(&self, chains: ChainSet) -> Result<Box<dyn GenesisState>> {
-        self.genesis_state_at(chains, self.cluster()?.state.as_deref())
+        let store = || imported::store_of(&self.cluster()?);
+        imported::whole_state_in(self.genesis_of(chains)?, self.population()?, store)
     }
 
     fn genesis_state_at(&self, chains: ChainSet, imports: Option<&str>) -> Result<Box<dyn GenesisState>> {
@@ -381,7 +395,7 @@ pub struct GenesisSource {
 
 /// Where imported chains are read. A shard's stand in for a snapshot until it has one, so an archive's copy needs them.
 pub enum ImportsAt {
-    /// The config's `state`.
+    /// The config's `state`, or else its archives.
     State,
     Copy(String),
     CopyOrState(String),

@@ -2,11 +2,12 @@
 
 use crate::alloc::{self, Height};
 use anyhow::{Context, Result, bail, ensure};
-use flotilla_archive::S3Keys;
+use flotilla_archive::{Archive, S3Keys};
 use flotilla_import::{Store, WithImports};
 use flotilla_load::Population;
 use flotilla_protocol::{
     Params,
+    cluster::Cluster,
     genesis::{Alloc, CREATE2_FACTORY, Genesis, GenesisState, ImportedChain},
 };
 
@@ -62,13 +63,15 @@ pub fn store(url: Option<&str>) -> Result<Store> {
     Ok(Store::open(url, S3Keys::from_env())?)
 }
 
-pub fn with_imports(
-    genesis: Genesis,
-    population: Option<Population>,
-    url: Option<&str>,
-) -> Result<WithImports> {
+/// With the copies in its archives, if this machine has the keys for those.
+pub fn store_of(cluster: &Cluster) -> Result<Store> {
+    let store = store(cluster.state.as_deref())?;
+    Ok(Archive::of(cluster).iter().flatten().fold(store, Store::copied_to))
+}
+
+pub fn with_imports(genesis: Genesis, population: Option<Population>, store: Store) -> Result<WithImports> {
     let hashes = Vec::from_iter(genesis.imported.iter().map(|(chain, imported)| (*chain, imported.manifest)));
-    Ok(WithImports::new(listed_state(genesis, population), store(url)?, hashes)?)
+    Ok(WithImports::new(listed_state(genesis, population), store, hashes)?)
 }
 
 /// All of slot 0.
@@ -77,8 +80,16 @@ pub fn whole_state(
     population: Option<Population>,
     url: Option<&str>,
 ) -> Result<Box<dyn GenesisState>> {
+    whole_state_in(genesis, population, || store(url))
+}
+
+pub fn whole_state_in(
+    genesis: Genesis,
+    population: Option<Population>,
+    store: impl FnOnce() -> Result<Store>,
+) -> Result<Box<dyn GenesisState>> {
     if genesis.imported.is_empty() {
         return Ok(listed_state(genesis, population));
     }
-    Ok(Box::new(with_imports(genesis, population, url)?))
+    Ok(Box::new(with_imports(genesis, population, store()?)?))
 }

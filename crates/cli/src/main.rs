@@ -10,6 +10,7 @@ mod archives;
 mod bridged;
 mod cluster_dir;
 mod commands;
+mod custody;
 mod export_dir;
 mod export_rpc;
 mod files;

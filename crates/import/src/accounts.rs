@@ -19,7 +19,7 @@ use flotilla_trie::{Leaf, paths};
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
@@ -44,6 +44,7 @@ pub struct Tally {
     pub supply: U256,
     pub exposed: BTreeSet<Address>,
     pub left_out: BTreeSet<Address>,
+    pub forbidden: BTreeMap<Address, Forbidden>,
     /// A word that no account's `root` confirms.
     pub ambiguous: Option<(Address, String)>,
     richest: (U256, Address),
@@ -109,13 +110,16 @@ impl<'a> Accounts<'a> {
             return Ok(());
         }
 
-        check_code(address, &code, None)?;
-        match code.len() as u64 {
+        let allowed = check_code(address, &code, None).and(match code.len() as u64 {
             _ if address == SYSTEM_ADDRESS => Err(Forbidden::System),
             0 if nonce == 0 && storage_root != EMPTY_ROOT_HASH => Err(OrphanStorage(address).into()),
             length if length > MAX_CODE_BYTES => Err(Forbidden::LongCode(address)),
             _ => Ok(()),
-        }?;
+        });
+        if let Err(fault) = allowed {
+            self.tally.lock().forbidden.insert(address, fault);
+            return Ok(());
+        }
         let code_hash = (!code.is_empty()).then_some(code_hash);
         self.add_leaf(
             &Key::Account(address).path(),

@@ -132,7 +132,9 @@ impl Reading<'_> {
     }
 
     fn emit<E: de::Error>(&mut self, address: Option<Address>, account: Dumped) -> Result<(), E> {
-        let outcome = match address.or(account.address) {
+        // Before May 2023, geth left this address out.
+        let zero = (account.key == Some(alloy_primitives::keccak256(Address::ZERO))).then_some(Address::ZERO);
+        let outcome = match address.or(account.address).or(zero) {
             Some(address) if account.address.is_some_and(|own| own != address) => {
                 Err(Error::Account(address, "its `address` is another"))
             }

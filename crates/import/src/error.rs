@@ -21,6 +21,8 @@ pub enum Error {
     Ambiguous(Address, String),
     #[error("{0}. Leave that account out with --without")]
     Forbidden(#[from] Forbidden),
+    #[error("{}. Leave every such account out with --without {}", .faults.join("; "), .without.join(","))]
+    Barred { faults: Vec<String>, without: Vec<String> },
     #[error("--without names {0}, which is not in the dump")]
     NotListed(Address),
     #[error(

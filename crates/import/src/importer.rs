@@ -165,6 +165,13 @@ impl Import<'_> {
                 }
             }
         }
+        if !tally.forbidden.is_empty() {
+            let all = BTreeSet::from_iter(tally.forbidden.keys().chain(&self.without));
+            return Err(Error::Barred {
+                faults: tally.forbidden.values().map(ToString::to_string).collect(),
+                without: all.into_iter().map(ToString::to_string).collect(),
+            });
+        }
         if let Some(&address) = self.without.difference(&tally.left_out).next() {
             return Err(Error::NotListed(address));
         }

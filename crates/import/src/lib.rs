@@ -5,7 +5,7 @@
 //! | `leaves/<hash>` | up to about a megabyte of the trie's leaves, in order |
 //! | `manifests/<hash>` | a [`Manifest`], which lists those. A network's genesis has this hash |
 //! | `newest` | the hash of the manifest that a new network takes. It is written last |
-//! | `unfinished` | nothing. It is there while an import runs, and after one that crashed |
+//! | `unfinished` | a newline while an import runs, and after one that crashed. Keys that cannot delete it write `no` |
 //!
 //! One dump always gives the same objects, so importing it again mends any that are lost or damaged. Every call here
 //! blocks, and needs a multi-threaded Tokio runtime to have been entered when the [`Store`] was opened.
@@ -28,4 +28,4 @@ pub use error::{Error, Result};
 pub use importer::{Import, Limits, Progress};
 pub use manifest::Manifest;
 pub use reader::{InMemory, WithImports};
-pub use store::Store;
+pub use store::{Object, Store};

@@ -4,17 +4,20 @@ use crate::{Error, Manifest, Result, manifest::Piece};
 use alloy_primitives::B256;
 use backon::{ExponentialBuilder, Retryable};
 use bytes::Bytes;
-use flotilla_archive::{ArchiveError, Entries, Folder, S3Keys};
+use flotilla_archive::{Archive, ArchiveError, Entries, Folder, S3Keys};
 use flotilla_protocol::{Chain, codec};
 use futures::{
     StreamExt, TryFutureExt,
     executor::{block_on, block_on_stream},
-    future::BoxFuture,
+    future::{BoxFuture, join_all},
     stream,
 };
 use std::{
     collections::{BTreeMap, HashSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::{runtime::Handle, task::coop::unconstrained, time::sleep};
@@ -22,6 +25,7 @@ use tokio::{runtime::Handle, task::coop::unconstrained, time::sleep};
 const TOP: &str = "imported";
 const NEWEST: &str = "newest";
 const UNFINISHED: &str = "unfinished";
+const NOT_UNFINISHED: &str = "no\n";
 /// Each reader or writer has this many objects on their way.
 pub const OBJECTS_AT_ONCE: usize = 4;
 /// An hour's work outlasts a store's restart: these retries take about half a minute.
@@ -33,7 +37,17 @@ pub type Started<T> = BoxFuture<'static, Result<T>>;
 #[derive(Clone)]
 pub struct Store {
     folder: Arc<Folder>,
+    /// The network's archives.
+    copies: Arc<[Folder]>,
+    /// Which of all those gave the last object.
+    preferred: Arc<AtomicUsize>,
     runtime: Handle,
+}
+
+/// One that a network needs.
+pub struct Object {
+    name: String,
+    hash: B256,
 }
 
 fn name_of(chain: Chain, object: &str) -> String {
@@ -51,7 +65,13 @@ fn manifest_name(chain: Chain, hash: B256) -> String {
 impl Store {
     /// Contacts nothing.
     pub fn open(url: &str, keys: Option<S3Keys>) -> Result<Self> {
-        Ok(Self { folder: Folder::open(url, keys)?.into(), runtime: Handle::current() })
+        let (folder, preferred) = (Folder::open(url, keys)?.into(), Arc::default());
+        Ok(Self { folder, copies: [].into(), preferred, runtime: Handle::current() })
+    }
+
+    /// The same, with the copies in these archives.
+    pub fn copied_to(self, archive: &Archive) -> Self {
+        Self { copies: archive.roots().into(), ..self }
     }
 
     /// The work begins at once, and any thread may wait for it.
@@ -68,13 +88,56 @@ impl Store {
     fn get(&self, name: String, hash: B256) -> Started<Bytes> {
         let this = self.clone();
         self.start(async move {
-            match (|| this.folder.get(&name)).retry(RETRIES).sleep(sleep).when(ArchiveError::may_pass).await {
-                Ok(bytes) if codec::hash_bytes(&bytes) == hash => Ok(bytes),
-                Ok(_) => Err(this.lost(name, "damaged")),
-                Err(error) if error.is_not_found() => Err(this.lost(name, "missing")),
-                Err(error) => Err(error.into()),
-            }
+            let may_pass = |error: &Error| matches!(error, Error::Store(cause) if cause.may_pass());
+            (|| this.get_from_any(&name, hash)).retry(RETRIES).sleep(sleep).when(may_pass).await
         })
+    }
+
+    async fn get_from(folder: &Folder, name: &str, hash: B256) -> Result<Bytes> {
+        let lost = |fault| Error::Lost { object: name.into(), fault, store: folder.name().into() };
+        match folder.get(name).await {
+            Ok(bytes) if codec::hash_bytes(&bytes) == hash => Ok(bytes),
+            Ok(_) => Err(lost("damaged")),
+            Err(error) if error.is_not_found() => Err(lost("missing")),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The failure is that of its own folder, since this machine need not reach the archives.
+    async fn get_from_any(&self, name: &str, hash: B256) -> Result<Bytes> {
+        let (first, mut failure) = (self.preferred.load(Relaxed), None);
+        for place in (first..=self.copies.len()).chain(0..first) {
+            let folder = place.checked_sub(1).map_or(&*self.folder, |place| &self.copies[place]);
+            match Self::get_from(folder, name, hash).await {
+                Ok(bytes) => {
+                    self.preferred.store(place, Relaxed);
+                    return Ok(bytes);
+                }
+                Err(error) => failure = failure.or((place == 0).then_some(error)),
+            }
+        }
+        Err(failure.expect("its own folder was tried"))
+    }
+
+    /// All of the import that has this manifest.
+    pub fn objects(&self, chain: Chain, hash: B256) -> Result<Vec<Object>> {
+        let pieces = self.manifest(chain, hash)?.parts.into_iter().flat_map(|part| part.pieces);
+        let leaves = pieces.map(|Piece { hash, .. }| Object { name: leaves_name(chain, hash), hash });
+        Ok(leaves.chain([Object { name: manifest_name(chain, hash), hash }]).collect())
+    }
+
+    /// Reads an object in each archive, and writes it where it is not whole. Gives its size, and how often it wrote.
+    /// Unlike the other calls, it does not block.
+    pub async fn mend(&self, Object { name, hash }: &Object) -> Result<(usize, u64)> {
+        let mend = async |copy: &Folder| match Self::get_from(copy, name, *hash).await {
+            Err(Error::Lost { .. } | Error::Store(ArchiveError::BadSector(_))) => {
+                let bytes = self.get_from_any(name, *hash).await?;
+                Ok((bytes.len(), copy.put(name, bytes).await.map(|()| 1)?))
+            }
+            whole => Ok((whole?.len(), 0)),
+        };
+        let outcomes: Vec<Result<_>> = join_all(Vec::from_iter(self.copies.iter().map(mend))).await;
+        outcomes.into_iter().try_fold((0, 0), |(_, sum), it| it.map(|(size, writes)| (size, sum + writes)))
     }
 
     fn put(&self, name: String, bytes: Bytes) -> Started<()> {
@@ -101,12 +164,20 @@ impl Store {
 
     /// Marks the chain, so that no network is planned without it. Says whether it was marked already.
     pub(crate) fn begin(&self, chain: Chain) -> Result<bool> {
-        let was_begun = self.list(format!("{TOP}/{chain}"))?.objects.iter().any(|name| name == UNFINISHED);
+        let was_begun = self.is_marked(chain, &self.list(format!("{TOP}/{chain}"))?.objects)?;
         block_on(self.put(name_of(chain, UNFINISHED), "\n".into())).map(|()| was_begun)
     }
 
+    fn is_marked(&self, chain: Chain, objects: &[String]) -> Result<bool> {
+        Ok(objects.iter().any(|name| name == UNFINISHED)
+            && self.once(async move |folder| folder.get(&name_of(chain, UNFINISHED)).await)?
+                != NOT_UNFINISHED)
+    }
+
+    /// The keys need no right to delete.
     pub(crate) fn unmark(&self, chain: Chain) -> Result<()> {
         self.once(async move |folder| folder.delete(&name_of(chain, UNFINISHED)).await)
+            .or_else(|_| block_on(self.put(name_of(chain, UNFINISHED), NOT_UNFINISHED.into())))
     }
 
     pub(crate) fn put_leaves(&self, chain: Chain, hash: B256, bytes: Bytes) -> Started<()> {
@@ -129,10 +200,11 @@ impl Store {
         let mut chains = BTreeMap::new();
         for chain in self.list(TOP.into())?.folders.iter().filter_map(|name| name.parse::<Chain>().ok()) {
             let Entries { objects, folders } = self.list(format!("{TOP}/{chain}"))?;
-            if objects.is_empty() && folders.is_empty() {
+            let is_marked = self.is_marked(chain, &objects)?;
+            if !is_marked && objects.iter().all(|name| name == UNFINISHED) && folders.is_empty() {
                 continue;
             }
-            if objects.iter().any(|name| name == UNFINISHED) || !objects.iter().any(|name| name == NEWEST) {
+            if is_marked || !objects.iter().any(|name| name == NEWEST) {
                 return Err(Error::Unfinished(chain));
             }
             let text = self.once(async move |folder| folder.get(&name_of(chain, NEWEST)).await)?;

@@ -301,3 +301,69 @@ fn a_lost_object_is_an_error_until_the_dump_is_imported_again() {
     place.import(lines(&accounts)).unwrap();
     assert_eq!(place.leaves(place.store.newest().unwrap()[&CHAIN].0).unwrap(), listed_leaves(&accounts));
 }
+
+#[test]
+fn each_archive_gets_a_copy_which_is_mended_and_outlasts_the_import() {
+    let (mut place, accounts) = (Place::new(), accounts(5));
+    let hash = place.import(lines(&accounts)).unwrap().0;
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let urls = dirs.each_ref().map(|dir| flotilla_archive::init_directory(dir.path()).unwrap());
+    let archive = flotilla_archive::Archive::open(&urls, None, &Default::default()).unwrap();
+    place.store = place.store.copied_to(&archive);
+    let objects = place.store.objects(CHAIN, hash).unwrap();
+    let pass = || -> Result<u64, Error> {
+        objects.iter().map(|object| Ok(place.runtime.block_on(place.store.mend(object))?.1)).sum()
+    };
+    assert_eq!([pass().unwrap(), pass().unwrap()], [2 * objects.len() as u64, 0]);
+
+    let piece = fs::read_dir(place.object("leaves")).unwrap().next().unwrap().unwrap().file_name();
+    let copies = dirs.each_ref().map(|dir| dir.path().join(format!("imported/{CHAIN}/leaves")).join(&piece));
+    fs::remove_dir_all(place.dir.path().join("imported")).unwrap();
+    fs::write(&copies[0], "rot").unwrap();
+    assert_eq!(place.leaves(hash).unwrap(), listed_leaves(&accounts));
+    assert_eq!(pass().unwrap(), 1);
+    assert_eq!(fs::read(&copies[0]).unwrap(), fs::read(&copies[1]).unwrap());
+    copies.iter().for_each(|copy| fs::remove_file(copy).unwrap());
+    assert!(matches!(pass(), Err(Error::Lost { .. })));
+}
+
+#[test]
+fn an_import_ends_though_its_store_refuses_to_delete() {
+    use std::io::{BufRead, BufReader, Write};
+    let (mut place, listener) = (Place::new(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let (url, root) = (
+        format!("s3://b?endpoint=http://{}&region=r", listener.local_addr().unwrap()),
+        place.dir.path().to_owned(),
+    );
+    // It lists nothing, and puts each object where a directory's store would.
+    std::thread::spawn(move || {
+        for mut socket in listener.incoming().flatten().map(BufReader::new) {
+            let head =
+                Vec::from_iter(socket.by_ref().lines().map_while(Result::ok).take_while(|it| !it.is_empty()));
+            let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            let mut body = vec![0; length.unwrap_or(0)];
+            socket.read_exact(&mut body).unwrap();
+            let (status, answer) = match Vec::from_iter(head[0].split(' '))[..] {
+                ["PUT", key, _] => {
+                    let path = root.join(&key["/b/".len()..]);
+                    fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, body)).unwrap();
+                    (200, "")
+                }
+                ["GET", ..] => (200, "<ListBucketResult></ListBucketResult>"),
+                _ => (403, ""),
+            };
+            let head = format!(
+                "HTTP/1.1 {status} -\r\nETag: 1\r\nConnection: close\r\nContent-Length: {}",
+                answer.len()
+            );
+            write!(socket.get_mut(), "{head}\r\n\r\n{answer}").unwrap();
+        }
+    });
+    let keys = flotilla_archive::S3Keys { id: "none".into(), secret: "none".into(), token: None };
+    let bucket = place.runtime.block_on(async { Store::open(&url, Some(keys)) }).unwrap();
+    let stored = std::mem::replace(&mut place.store, bucket);
+    assert!(place.import("{").is_err());
+    assert!(matches!(stored.newest(), Err(Error::Empty(_))));
+    let hash = place.import(lines(&accounts(3))).unwrap().0;
+    assert_eq!(stored.newest().unwrap()[&CHAIN].0, hash);
+}

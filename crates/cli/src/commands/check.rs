@@ -158,7 +158,7 @@ impl Args {
     }
 
     fn imported(&self, genesis: &Genesis) -> Result<InMemory> {
-        let state = imported::with_imports(genesis.clone(), None, self.dir.cluster()?.state.as_deref())?;
+        let state = imported::with_imports(genesis.clone(), None, imported::store_of(&self.dir.cluster()?)?)?;
         let keys = state.imported_keys();
         ensure!(
             keys <= self.max_cold_keys,

@@ -13,7 +13,7 @@ use flotilla_log_server::server::{Host, run_on};
 use flotilla_net::{Mismatch, Node, Ready, Revocations, VERSIONS};
 use flotilla_protocol::{
     Rules,
-    cluster::{NodeSpec, Role},
+    cluster::{Cluster, NodeSpec, Role},
 };
 use std::{io::IsTerminal, num::NonZeroU16, path::PathBuf, time::Duration};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -138,6 +138,12 @@ async fn run_role(node: Node, dir: &ClusterDir) -> Result<()> {
             let host = Host { has_started: mark.try_exists()?, ..Host::of(&node).await? };
             if !host.has_started {
                 tokio::spawn(note_start(LogClient::of(&node), mark));
+            }
+            if let Some(archive) = host.archive.clone().filter(|_| node.spec.voter) {
+                tokio::spawn(crate::custody::watch_needed_records(LogClient::of(&node), archive));
+                if let cluster @ Cluster { state: Some(_), .. } = dir.cluster()? {
+                    tokio::spawn(crate::custody::keep_imports(dir.clone(), cluster));
+                }
             }
             run_on(&node, host, |router| node.serve(router)).await?;
         }

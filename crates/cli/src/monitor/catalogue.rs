@@ -53,9 +53,11 @@ const LABELLED: [(&str, &str, &[&str]); 6] = [
 ];
 
 /// Those for which zero is true until they are set.
-const GAUGES: [&str; 5] = [
+const GAUGES: [&str; 7] = [
     "flotilla_builder_active",
     "flotilla_gateway_limited_windows",
+    "flotilla_log_archive_needed_records_gone",
+    "flotilla_log_archive_unmended_imports",
     "flotilla_log_archive_unmended_records",
     "flotilla_log_leading",
     "flotilla_verifier_unverified_slots",

@@ -163,6 +163,16 @@ fn an_imported_chain_outlasts_a_crashed_import_lost_objects_and_lost_disks() {
     until("it is archived", || {
         (cluster.status()["archived_slot"].as_u64()? >= number - HEIGHT).then_some(())
     });
+    let archived = cluster.dir.path().join("archive");
+    let count = |folder: &str| {
+        let files = fs::read_dir(archived.join(folder)).into_iter().flatten().flatten();
+        files.filter(|file| !file.file_name().to_string_lossy().contains('#')).count()
+    };
+    let folders = ["imported/1/leaves", "imported/1/manifests", "imported/2/leaves", "imported/2/manifests"];
+    until("the archive has the import", || {
+        folders.iter().all(|it| count(it) == names(it).len()).then_some(())
+    });
+    let whole = fs::read(archived.join(&piece)).unwrap();
     let (data, holders) = (
         cluster.dir.path().join("data"),
         Vec::from_iter(cluster.nodes().into_iter().filter(|node| node.role == "chain")),
@@ -171,6 +181,7 @@ fn an_imported_chain_outlasts_a_crashed_import_lost_objects_and_lost_disks() {
     until("they have stopped", || holders.iter().all(|node| !node.is_running()).then_some(()));
     holders.iter().for_each(|node| fs::remove_dir_all(data.join(&node.name)).unwrap());
     runtime.block_on(bucket.put(&piece, "rot".into())).unwrap();
+    fs::write(archived.join(&piece), "rot").unwrap();
     let restarted = Vec::from_iter(holders.iter().map(|node| {
         Restarted(cluster.command(&["node", "--name", &node.name]).stderr(Stdio::null()).spawn().unwrap())
     }));
@@ -187,6 +198,9 @@ fn an_imported_chain_outlasts_a_crashed_import_lost_objects_and_lost_disks() {
     cluster.stop();
     drop(restarted);
     fs::remove_dir_all(data).unwrap();
+    // Now only the archive has it.
+    fs::write(archived.join(&piece), whole).unwrap();
+    runtime.block_on(bucket.delete(&piece)).unwrap();
     exits(0, &mut cluster.command(&["restore"]));
     cluster.resume(&flags);
     assert_state(&cluster.gateway(0));
