@@ -27,6 +27,8 @@ pub struct Disk<'a> {
     pub(crate) node: &'a NodeSpec,
     /// `<node>@<place>`. A node that has moved may have left another disk behind.
     pub(crate) name: String,
+    /// Tells a machine from its clones, and from itself before a restart.
+    pub boot: String,
     pub(crate) data_dir: PathBuf,
     pub(crate) holdings: Holdings,
     contents: Contents,
@@ -59,7 +61,7 @@ impl<'a> Disk<'a> {
     /// Reads past damage. Any other failure, such as a running node's lock, says nothing of what the disk holds.
     pub async fn read(cluster: &Cluster, node: &'a NodeSpec, data_dir: PathBuf) -> Result<Self> {
         let (name, holdings, contents) = (node.name.clone(), Holdings::default(), Contents::Nothing);
-        let mut disk = Self { node, name, data_dir, holdings, contents, damage: None };
+        let mut disk = Self { node, name, boot: String::new(), data_dir, holdings, contents, damage: None };
         let read = match folder(node, &disk.data_dir).try_exists() {
             Ok(true) if node.role == Role::Log => disk.read_log(cluster).await,
             Ok(true) => disk.read_store(cluster),

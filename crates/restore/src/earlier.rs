@@ -24,7 +24,7 @@ pub struct Earlier {
 impl Earlier {
     /// No log is known to have served on a later branch than `served`.
     pub async fn of(round: &Round<'_>, mut served: Branch) -> Result<Self> {
-        let mut earlier = Self::default();
+        let mut earlier = Self { inventories: round.displaced.clone(), ..Self::default() };
         // The first is the round that is open, in which a run may have failed.
         for number in (0..=round.plans).rev() {
             for copy in round.stranded_in(number).await? {
@@ -37,6 +37,13 @@ impl Earlier {
                 break;
             };
             earlier.histories.push(history.id);
+            // Release 0.6.0 did not note which.
+            if plan.has_set_records_aside() && round.stranded_in(number.saturating_sub(1)).await?.is_empty() {
+                let all = round.archive.all_stranded().await?.into_iter();
+                for copy in all.filter(|copy| plan.mark.base.is_none_or(|end| copy.slot > end.slot)) {
+                    earlier.records.entry(copy.slot).or_default().insert(copy);
+                }
+            }
             for inventory in round.gathered_in(number.saturating_sub(1)).await? {
                 let mut known = round.inventories.values().chain(&earlier.inventories);
                 if plan.rests_on(&inventory) && !known.any(|it| it.has_all_of(&inventory)) {

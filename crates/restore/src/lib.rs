@@ -102,6 +102,7 @@ pub async fn plan(
         (counts(disk) || !is_listed(node_of(disk)))
             && !without.iter().any(|it| it == disk || it == node_of(disk))
     });
+    round.displaced.retain(|it| !has_every_disk && round.inventories.contains_key(&it.disk));
     round.shorten_names();
     let is_awaited = |name: &String| {
         !without.contains(name) && !round.inventories.keys().any(|disk| node_of(disk) == name)

@@ -23,6 +23,9 @@ use flotilla_protocol::{Slot, SlotInfo, Split, cluster::Cluster, codec};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Stored reports have these words.
+const SET_ASIDE: &str = "archived records are damaged or not of this history, and are set aside";
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
     /// Of the history that goes on. Its base is the newest final record.
@@ -100,8 +103,7 @@ impl Plan {
         }
         round.note_choice(choice.end, consent.to, survey.evidence.tree.tips().count() > 1).await?;
         if let count @ 1.. = survey.keep_only(&path).await? {
-            report +=
-                &format!("{count} archived records are damaged or not of this history, and are set aside\n");
+            report += &format!("{count} {SET_ASIDE}\n");
         }
         if let count @ 1.. = survey.skimmed.len() as u64 * WINDOW {
             report += &format!(
@@ -231,6 +233,10 @@ impl Plan {
         };
         let replaced = only_in(archive, &replaces_folder(id)).await?.unwrap_or_default();
         Ok(Some(Void { history: id, lines: gap_of(archive, id).await?.map(|gap| gap.lines()), replaced }))
+    }
+
+    pub(crate) fn has_set_records_aside(&self) -> bool {
+        self.report.contains(SET_ASIDE)
     }
 
     /// The lines of its report that say what it gives up.

@@ -3,6 +3,7 @@
 //! | Folder | Holds |
 //! |---|---|
 //! | `disks-<plans so far>-<newest archived slot>` | An [`Inventory`] for each disk. A new plan or record ends that round. |
+//! | `boots-disks-…` | The boot of the machine that made each of those gatherings. |
 //! | `choices-<plans so far>` | Each [`Intent`] of a deciding run. What that does to the records ends no round. |
 //! | `remembered-<plans so far>` | The [revocations](crate::revocations) of nodes that store nothing else. |
 //! | `stranded-<plans so far>` | The records that deciding runs have set aside. |
@@ -34,7 +35,7 @@ pub const RECORDS_AT_ONCE: usize = 8;
 const RECORDS_IN_A_NOTE: usize = 256;
 
 /// All that one disk has and the archive's records do not.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Inventory {
     /// The disk's [name](Disk::name). Before release 0.6.0, it was its node's.
     pub disk: String,
@@ -80,6 +81,10 @@ pub struct Round<'a> {
     pub archive: &'a Archive,
     /// The newest of each disk.
     pub inventories: BTreeMap<String, Inventory>,
+    /// Those whose place a gathering in another boot took. That may have been a clone's, so they remain witnesses.
+    pub displaced: Vec<Inventory>,
+    /// By a gathering's number and disk.
+    boots: BTreeMap<(u64, String), String>,
     /// The plans with the highest number.
     pub last_plans: Vec<Plan>,
     pub newest_archived: Slot,
@@ -100,6 +105,8 @@ impl<'a> Round<'a> {
         let mut round = Self {
             archive,
             inventories,
+            displaced: Vec::new(),
+            boots: BTreeMap::new(),
             last_plans: Vec::new(),
             newest_archived,
             began_at: newest_archived,
@@ -120,6 +127,10 @@ impl<'a> Round<'a> {
         round
             .intents
             .extend(intents.into_iter().filter(|(from, _)| *from == round.began_at).map(|(_, it)| it));
+        for (number, name) in archive.left(&round.boots_folder()).await? {
+            let (disk, boot) = archive.take(&round.boots_folder(), &name).await?;
+            round.boots.insert((number, disk), boot);
+        }
         for (number, name) in archive.left(&round.folder()).await? {
             round.gatherings = number;
             round.add(archive.take(&round.folder(), &name).await?);
@@ -129,7 +140,11 @@ impl<'a> Round<'a> {
 
     /// If a disk has changed since it was gathered, the nodes may have run. Then only those gathered again since count.
     fn add(&mut self, inventory: Inventory) {
-        let Self { inventories, numbers, gatherings, .. } = self;
+        let Self { inventories, numbers, gatherings, displaced, boots, .. } = self;
+        let boot = |number: Option<&u64>| boots.get(&(*number?, inventory.disk.clone()));
+        let old = inventories.get(&inventory.disk).filter(|old| old.holdings != inventory.holdings);
+        displaced
+            .extend(old.filter(|old| boot(numbers[&old.disk].last()) != boot(Some(gatherings))).cloned());
         if inventories.get(&inventory.disk).is_some_and(|old| old.holdings != inventory.holdings) {
             let outdated = numbers[&inventory.disk].last();
             inventories.retain(|disk, _| numbers[disk][1..].last() > outdated);
@@ -140,6 +155,10 @@ impl<'a> Round<'a> {
 
     pub fn folder(&self) -> String {
         disks_folder(self.plans, self.began_at)
+    }
+
+    fn boots_folder(&self) -> String {
+        format!("boots-{}", self.folder())
     }
 
     fn choices(&self) -> String {
@@ -269,6 +288,8 @@ impl<'a> Round<'a> {
             unused_branch: unused_branch(),
         };
         self.gatherings += 1;
+        archive.leave(&self.boots_folder(), self.gatherings, &(&disk.name, &disk.boot)).await?;
+        self.boots.insert((self.gatherings, disk.name.clone()), disk.boot.clone());
         archive.leave(&self.folder(), self.gatherings, &inventory).await?;
         self.add(inventory);
         Ok(())
@@ -279,5 +300,30 @@ impl<'a> Round<'a> {
         plan.newest_archived = self.archive.newest_slot().await?;
         self.archive.leave(PLANS, self.plans + 1, plan).await?;
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::earlier::Earlier;
+    use flotilla_log_server::testing::archive_in;
+    use flotilla_net::testing::{cluster, specs};
+    use flotilla_protocol::cluster::Role;
+
+    #[tokio::test]
+    async fn a_gathering_that_a_clone_replaces_is_still_a_witness() {
+        let (dir, cluster) = (tempfile::tempdir().unwrap(), cluster(Default::default(), specs(Role::Log, 1)));
+        let archive = archive_in(&[dir.path()], &cluster.params);
+        for (boot, sealed, witnesses) in [("a", 9, 0), ("a", 8, 0), ("b", 8, 0), ("c", 5, 1), ("c", 4, 1)] {
+            let mut disk = Disk::read(&cluster, &cluster.nodes[0], dir.path().join("data")).await.unwrap();
+            (disk.boot, disk.holdings.sealed) = (boot.into(), (0, sealed));
+            Round::open(&archive).await.unwrap().gather(&[disk], true).await.unwrap();
+            let earlier = Earlier::of(&Round::open(&archive).await.unwrap(), 0).await.unwrap();
+            assert_eq!(
+                Vec::from_iter(earlier.inventories.iter().map(|it| it.holdings.sealed.1)),
+                vec![8; witnesses]
+            );
+        }
     }
 }

@@ -13,7 +13,6 @@ use flotilla_exports::Past;
 use flotilla_protocol::{
     RecordHeader,
     cluster::{Cluster, NodeSpec},
-    codec,
 };
 use flotilla_restore::{Consent, Disk, Error, PastState, Point, Void, storing_nodes};
 use std::{fs, net::IpAddr, os::unix::fs::MetadataExt, path::PathBuf, sync::Arc};
@@ -99,6 +98,7 @@ pub async fn run(
     let round = flotilla_restore::round_name(&archive).await.map_err(explain)?;
     for disk in &mut disks {
         disk.locate(|node| machine_of(&dir, node, &round))?;
+        disk.boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
         println!("{disk}");
     }
     if let Some(Step::Gather) = step {
@@ -189,16 +189,13 @@ fn keyed<'a>(dir: &ClusterDir, cluster: &'a Cluster) -> Vec<&'a NodeSpec> {
     cluster.nodes.iter().filter(|node| !has_keys || dir.holds_key_of(&node.name)).collect()
 }
 
-/// Differs between copies of the directory, and outlasts a change of host name or container. A clone of a whole disk
-/// keeps inodes and times, so a number is also drawn for each round. The caller holds the node's lock.
+/// A clone of a whole disk keeps the directory's place, so a number is also drawn for each round. The caller holds the node's lock.
 fn machine_of(dir: &ClusterDir, node: &str, round: &str) -> Result<u64> {
-    let (metadata, file) = (dir.path().metadata()?, dir.lock(node).with_extension(round));
+    let file = dir.lock(node).with_extension(round);
     if !file.try_exists()? {
         files::write_json(&file, &rand::random::<u64>())?;
     }
-    let drawn: u64 = files::read_json(&file)?;
-    let digest = codec::digest("machine", &(metadata.ino(), metadata.created().ok(), drawn));
-    Ok(u64::from_le_bytes(*digest.first_chunk().expect("32 bytes")))
+    dir.place(files::read_json(&file)?)
 }
 
 /// Those on this machine that store history.

@@ -56,6 +56,14 @@ fn records_that_a_restore_set_aside_come_back_once_their_gap_is_filled() {
     network.cluster.resume(&[]);
     network.run_past(last + 1);
 
+    // Release 0.6.0 noted no names.
+    assert!(network.cluster.stop());
+    network.load("forced");
+    fs::remove_dir_all(network.folder().join("salvage/stranded-0")).unwrap();
+    put_back(&lost);
+    network.restore_the_longest();
+    assert_eq!(changed(&whole), 0);
+
     // Once the restored log has served, they are given up for good.
     network.load("forced");
     network.cluster.resume(&[]);
@@ -160,6 +168,12 @@ fn the_archive_alone_has_the_priority_calls_of_the_newest_history() {
         until("it is archived", || (folder()?.flatten().filter(is_whole).count() >= count).then_some(()));
     };
     network.await_final(2);
+    // A file is in the way of their folder.
+    let obstacle = network.folder().join("salvage");
+    fs::write(&obstacle, "").unwrap();
+    let set = format!("priority_calls={}", call(1));
+    assert!(exits(1, &mut network.cluster.command(&["params", "set", &set])).contains("archive lacks"));
+    fs::remove_file(obstacle).unwrap();
     for (count, list) in [(1, call(1)), (2, call(2))] {
         network.run(&format!("params set priority_calls={list}"));
         await_copies(&network, count);
