@@ -41,6 +41,8 @@ pub struct Publisher {
     /// `None` if the network has no archive.
     past: Option<Arc<Past>>,
     kept_slots: u64,
+    /// Tells its directory from any copy, as in a drill.
+    place: u64,
     /// No slot up to this one is on its way from the first loop.
     passed: Mutex<Anchor>,
     held: Mutex<Option<Slot>>,
@@ -48,9 +50,9 @@ pub struct Publisher {
 }
 
 impl Publisher {
-    pub fn new(sources: Sources, exports: Exports, past: Option<Past>, kept_slots: u64) -> Self {
+    pub fn new(sources: Sources, exports: Exports, past: Option<Past>, kept_slots: u64, place: u64) -> Self {
         let (passed, held, has_gap) = Default::default();
-        Self { sources, exports, past: past.map(Arc::new), kept_slots, passed, held, has_gap }
+        Self { sources, exports, past: past.map(Arc::new), kept_slots, place, passed, held, has_gap }
     }
 
     /// `whole` hears of slots through which the store has no gap.
@@ -64,9 +66,13 @@ impl Publisher {
 
     async fn run_on_one_history(&self, whole: impl FnMut(Slot)) -> Result<Infallible> {
         let status = self.sources.log.status().await?;
-        let owner =
-            Owner::new(status.restored_through(), &Location::parse_all(&self.sources.cluster.archives)?);
-        let (anchor, claim) = (self.anchor(status.finalized).await?, self.exports.claim_of(&owner).await?);
+        let mut owner = Owner::new(
+            status.restored_through(),
+            &Location::parse_all(&self.sources.cluster.archives)?,
+            self.place,
+        );
+        let (anchor, claim) =
+            (self.anchor(status.finalized).await?, self.exports.claim_of(&mut owner).await?);
         *self.passed.lock() = anchor;
         let may_give_up = status.may_have_gone_back() && claim != Claim::Unproven;
         lineage::settle(self, self.exports.slots().await?, may_give_up).await?;

@@ -113,16 +113,13 @@ impl Exports {
     }
 
     /// Fails if the store is another copy's.
-    pub(crate) async fn claim_of(&self, owner: &Owner) -> Result<Claim> {
+    pub(crate) async fn claim_of(&self, owner: &mut Owner) -> Result<Claim> {
         let Some(bytes) = self.folder.find(OWNER).await? else { return Ok(Claim::Unproven) };
         if bytes.trim_ascii() == b"{}" {
             return Ok(Claim::Heir);
         }
-        match serde_json::from_slice(&bytes).or(Err(Error::Damaged(OWNER.into())))? {
-            earlier if *owner == earlier => Ok(Claim::Named),
-            earlier if owner.succeeds(&earlier) => Ok(Claim::Heir),
-            _ => Err(Error::OtherOwner(self.name().into())),
-        }
+        let earlier = serde_json::from_slice(&bytes).or(Err(Error::Damaged(OWNER.into())))?;
+        owner.claim_from(earlier).ok_or_else(|| Error::OtherOwner(self.name().into()))
     }
 
     pub(crate) async fn put_owner(&self, owner: &Owner) -> Result<()> {

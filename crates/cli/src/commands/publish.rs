@@ -95,5 +95,5 @@ pub async fn run(Args { dir, to, keep_days, from, scratch }: Args) -> Result<()>
             println!("ready: the exports have no gap through slot {}", params.first_block.number(slot));
         }
     };
-    match Publisher::new(sources, exports, past, kept_slots).run(whole).await {}
+    match Publisher::new(sources, exports, past, kept_slots, dir.place(0)?).run(whole).await {}
 }
