@@ -1,4 +1,4 @@
-// Expected failures of `plan` and `import`, which need no cluster.
+// Inputs to `plan` and `import`, which need no cluster.
 // @ts-check
 
 import assert from "node:assert/strict";
@@ -9,7 +9,6 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { keccak256, pad, toHex, zeroAddress } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
-import { known } from "./known.mjs";
 
 const binary = process.env.FLOTILLA_BINARY ?? "";
 const scratch = mkdtempSync(join(tmpdir(), "flotilla-commands-"));
@@ -65,7 +64,7 @@ if (binary) {
     assert.match(plan(["north", " ", "south"]).said, /`zone` is blank/);
   });
 
-  known("N1335", "targets.json follows a changed host while only the operator's key is at hand", async () => {
+  test("targets.json follows a changed host while only the operator's key is at hand", async () => {
     const { dir, ...planned } = plan(ZONES);
     taken(planned);
     const [config, keys] = ["config.toml", "keys"].map((name) => join(dir, name));
@@ -77,14 +76,14 @@ if (binary) {
     };
     assert.ok(move("127.0.0.101", "127.0.0.201"));
     for (const name of readdirSync(keys)) if (name !== "operator.pem") rmSync(join(keys, name));
-    assert.ok(move("127.0.0.102", "127.0.0.202"), "N1335: it has the old host");
+    assert.ok(move("127.0.0.102", "127.0.0.202"), "it has the old host");
   });
 
-  known("N1344", "--keyless takes a byte order mark, or names it", async () => {
+  test("--keyless takes a byte order mark", async () => {
     const raw = await privateKeyToAccount(generatePrivateKey()).signTransaction({ type: "legacy", gas: 100_000n, gasPrice: 10n ** 11n, data: "0x60015ff3" });
     taken(plan(ZONES, "--keyless", fileOf(raw)));
     const { isTaken, said } = plan(ZONES, "--keyless", fileOf(`\uFEFF${raw}`));
-    assert.ok(isTaken || /byte.order|BOM/.test(said), `N1344: ${said}`);
+    assert.ok(isTaken, said);
   });
 
   test("a state is not imported below the height that its dump names", async () => {
@@ -107,20 +106,18 @@ if (binary) {
     assert.ok(!importAt(dump(150_000)).isTaken, "it was taken");
   });
 
-  known("N1302", "one refusal names every account that has storage, but no code and no nonce", async () => {
+  test("one refusal names every account that has storage, but no code and no nonce", async () => {
     const odd = [1, 2, 3, 4].map((number) => toHex(0x777000 + number, { size: 20 }));
     const dump = lineOf(HOLDER) + odd.map((address) => lineOf(address, { nonce: 0, storage: { [pad("0x1")]: pad("0x2") } })).join("");
     taken(importAt(dump, 900, "--edited", "--without", odd.join()));
     const { isTaken, said } = importAt(dump, 900, "--edited");
     const named = odd.filter((address) => said.includes(address)).length;
-    assert.ok(isTaken || named > 0, said);
-    assert.ok(isTaken || named === odd.length, `N1302: it names ${named} of ${odd.length}`);
+    assert.ok(!isTaken && named === odd.length, `it names ${named} of ${odd.length}`);
   });
 
-  known("N1305", "the zero address is known by its key, as an older geth dumps it", async () => {
+  test("the zero address is known by its key, as an older geth dumps it", async () => {
     taken(importAt(lineOf(HOLDER) + lineOf(zeroAddress), 900, "--edited"));
     const { isTaken, said } = importAt(lineOf(HOLDER) + lineOf(zeroAddress, { address: undefined }), 900, "--edited");
-    assert.ok(isTaken || /preimage/.test(said), said);
-    assert.ok(isTaken, `N1305: ${said}`);
+    assert.ok(isTaken, said);
   });
 }

@@ -45,7 +45,7 @@ pub fn add_defaults(genesis: &mut Genesis, factory: Option<Bytes>) -> Result<()>
 
 /// Runs the signed creation in a file of hex on each chain, as if that were empty, and adds what it leaves.
 pub fn deploy(genesis: &mut Genesis, params: &Params, path: &Path) -> Result<()> {
-    let raw: Bytes = String::from_utf8(files::read(path)?)?.trim().parse().context("it is not hex")?;
+    let raw: Bytes = files::read_text(path)?.trim().parse().context("it is not hex")?;
     let signed = TxEnvelope::decode_2718_exact(&raw).context("it is not a signed transaction")?;
     ensure!(signed.chain_id().is_none() && signed.is_create(), "it is not a creation with no chain id");
     let from =

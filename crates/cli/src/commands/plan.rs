@@ -97,7 +97,7 @@ pub async fn run(
             ensure!(!machine.roles.is_empty(), "give {} its `roles`", machine.host);
             layout::add_nodes(&mut cluster.nodes, machine, &was_used);
         }
-        check_places(&cluster.nodes)?;
+        layout::check_places(&cluster.nodes, first).await?;
         layout::choose_sending_gateways(&mut cluster.nodes, first, full_gateways.into());
         let port = layout::first_port(&cluster.nodes[..first]).unwrap_or(port);
         layout::assign_ports(&mut cluster.nodes, first, port)?;
@@ -128,7 +128,7 @@ pub async fn run(
         let mut nodes = layout::lay_out(&machines, blueprint.chains, &sharding, copies, port)?;
         layout::choose_sending_gateways(&mut nodes, 0, full_gateways.into());
         layout::check_voters_apart(&nodes)?;
-        check_places(&nodes)?;
+        layout::check_places(&nodes, 0).await?;
         ensure!(
             !archive.is_empty() || no_archive || blueprint.is_test_network(),
             "with no archive, old records are lost with the log's disks; give an --archive, or accept that with --no-archive"
@@ -148,36 +148,15 @@ fn make_missing_keys(dir: &ClusterDir, cluster: &Cluster, revoked: &[String]) ->
         ensure!(name == OPERATOR || cluster.node(name).is_some(), "the config has no node named {name:?}");
         ensure!(!dir.holds_key_of(name), "keys/{name}.pem exists; `flotilla revoke --reissue` replaces it");
     }
+    dir.write_targets(cluster)?;
+    let has_key = |node: &NodeSpec| dir.holds_key_of(&node.name);
+    let is_offline = !dir.holds_key_of("authority") && dir.holds_key_of(OPERATOR);
+    if revoked.is_empty() && is_offline && !cluster.nodes.iter().any(has_key) {
+        eprintln!("targets.json is up to date. No key is made, since keys/ has only the operator's.");
+        return Ok(());
+    }
     revoked.iter().try_for_each(|name| dir.let_in(name))?;
     dir.save(cluster)
-}
-
-fn check_places(nodes: &[NodeSpec]) -> Result<()> {
-    check_spellings("host", nodes.iter().map(|node| node.host.as_str()))?;
-    check_spellings("zone", nodes.iter().filter_map(|node| node.zone.as_deref()))?;
-    if let Some(bare) = nodes.iter().find(|node| node.zone.is_none()) {
-        ensure!(
-            nodes.iter().all(|node| node.zone.is_none()),
-            "{} has no `zone`, although other machines have one",
-            bare.host
-        );
-    }
-    Ok(())
-}
-
-/// Two spellings of one place would pass for two that do not fail together.
-fn check_spellings<'a>(field: &str, names: impl Iterator<Item = &'a str>) -> Result<()> {
-    let mut spellings = std::collections::HashMap::new();
-    for name in names {
-        let plain = name.trim().to_lowercase();
-        ensure!(!plain.is_empty(), "a machine's `{field}` is blank");
-        let first = *spellings.entry(plain).or_insert(name);
-        ensure!(
-            first == name,
-            "`{field}` is {first:?} for one machine and {name:?} for another: spell them alike"
-        );
-    }
-    Ok(())
 }
 
 pub fn print_chain_ids(cluster: &Cluster) {

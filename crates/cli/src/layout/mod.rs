@@ -2,11 +2,13 @@
 
 mod machines;
 mod moves;
+mod places;
 mod shards;
 mod zones;
 
 pub use machines::{Machine, choose_roles, read_machines};
 pub use moves::Moves;
+pub use places::check_places;
 pub use shards::{Sharding, parse_bits};
 pub use zones::weak_zones;
 
