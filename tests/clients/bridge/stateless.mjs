@@ -60,7 +60,9 @@ export function testStateless({ s3, dump, key, planted }) {
   test("an attester's own copy of the archive must have the imported chains", async (t) => {
     const copy = [...exports, "--archive", s3("archive")];
     const attest = ["bridge", "attest", ...(await newKey()).flags, "--data-dir", join(DIR, "copied"), "--port", sparePort()];
-    await assert.rejects(flotilla(...attest, ...copy), /could not escape with this copy.*imported\/2\/manifests/s);
+    // Voters give the network's own archive the import.
+    await flotilla("archive", "init", s3("bare"));
+    await assert.rejects(flotilla(...attest, ...exports, "--archive", s3("bare")), /could not escape with this copy.*imported\/2\/manifests/s);
     await flotilla("import", dump, "--chain", 2, "--block", 5000, "--to", s3("archive"));
     const url = await another(t, "copied", ...copy);
     await eventually(async () => (await newestSlot(url)) > 5001);

@@ -210,12 +210,13 @@ fn plan_writes_a_cluster_and_mistakes_name_the_file_and_key() {
         fs::write(&machines, text).unwrap();
         exits(code, flotilla(&["plan"]).arg(&machines).arg("--dir").arg(&dir).args(flags))
     };
-    let machine = |n| format!("[[machine]]\nhost = 'm{n}.invalid'\ncores = 4\nmemory_gib = 16\n");
+    // Names would be looked up. Nothing is sent to these addresses.
+    let machine = |n| format!("[[machine]]\nhost = '192.0.2.1{n}'\ncores = 4\nmemory_gib = 16\n");
     let six: String = (0..6).map(machine).collect();
 
     let misspelt = plan(1, &six.replacen("cores", "cpus", 1), &[]);
     assert!(misspelt.contains("machines.toml") && misspelt.contains("`cpus`"), "{misspelt}");
-    assert!(plan(1, &six.replace("m1.", "m0."), &[]).contains("`host` m0.invalid is listed twice"));
+    assert!(plan(1, &six.replace("2.11", "2.10"), &[]).contains("`host` 192.0.2.10 is listed twice"));
     assert!(plan(1, &six, &["--no-archive"]).contains("--no-quotas") && !dir.exists());
     let quotas = [
         "--no-archive",
@@ -226,7 +227,7 @@ fn plan_writes_a_cluster_and_mistakes_name_the_file_and_key() {
         "--client-header",
         "X-Key",
     ];
-    assert!(plan(0, &six, &quotas).contains("m0.invalid builder-0"));
+    assert!(plan(0, &six, &quotas).contains("192.0.2.10 builder-0"));
     let table = "[quotas]\nclient_header = \"X-Key\"\nsends_per_second = 100\nreads_per_second = 2000\n";
     assert!(fs::read_to_string(dir.join("config.toml")).unwrap().contains(table));
     let funded = read_json(&dir.join("genesis.json"))["alloc"]
@@ -237,7 +238,7 @@ fn plan_writes_a_cluster_and_mistakes_name_the_file_and_key() {
         .count();
     assert_eq!(funded, 0, "nobody is funded unless asked");
     assert!(plan(1, &six, &["--no-archive", "--no-quotas"]).contains("already holds a cluster"));
-    assert!(plan(0, &(machine(6) + "roles = ['log']"), &["--add"]).contains("m6.invalid log-5"));
+    assert!(plan(0, &(machine(6) + "roles = ['log']"), &["--add"]).contains("192.0.2.16 log-5"));
     assert!(dir.join("keys/log-5.pem").exists());
 
     let config = fs::read_to_string(dir.join("config.toml")).unwrap();

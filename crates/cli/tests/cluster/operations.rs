@@ -134,7 +134,7 @@ fn plan_says_whether_the_cluster_survives_the_loss_of_a_zone() {
         let dir = tempfile::tempdir().unwrap();
         let machine = |(n, zone): (usize, &&str)| {
             let zone = if zone.is_empty() { String::new() } else { format!("zone = '{zone}'") };
-            format!("[[machine]]\nhost = 'm{n}'\ncores = 4\nmemory_gib = 8\n{zone}\n")
+            format!("[[machine]]\nhost = '127.0.0.1{n}'\ncores = 4\nmemory_gib = 8\n{zone}\n")
         };
         let machines = dir.path().join("machines.toml");
         fs::write(&machines, String::from_iter(zones.iter().enumerate().map(machine))).unwrap();
@@ -150,7 +150,7 @@ fn plan_says_whether_the_cluster_survives_the_loss_of_a_zone() {
     let printed = plan(0, &["a", "a", "a", "b", "b", "b"]);
     assert!(printed.contains("cannot survive") && printed.contains("only 2 of the 5 voters"), "{printed}");
     assert!(!plan(0, &[""; 6]).contains("zone"));
-    assert!(plan(1, &["a", "b", "c", ""]).contains("m3 has no `zone`"));
+    assert!(plan(1, &["a", "b", "c", ""]).contains("127.0.0.13 has no `zone`"));
 }
 
 /// Why a call fails, if it does. The runtime lasts, and so do the connections.
