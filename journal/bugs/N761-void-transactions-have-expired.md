@@ -35,6 +35,7 @@ This one tried to void fewer.
 | List the kept as ranges of their old frames | A slot lists each read once, perhaps in the lost frame, so a new send could pass a kept call and change its result. Gateways would also count the void as owed nonces. |
 | Give the kept frames of their own | Chosen. They list every key that was used. |
 
+- **Measured:** with Uniswap swaps, transfers and crossings on four chains at 100 tx/s, and one frame lost a quarter of the way in, 418 of 481 receipts stayed, none changed. Release 0.6.0 kept 116.
 - **Cost:** the records since each chain's snapshots are read once for each round of missing keys. Nothing was measured at full size. A kept call can change the result of a void one that is sent again, which [N511](N511-restore-burns-nonces.md) had avoided by keeping none.
 - **Left:** a transaction whose result needs a lost one is still void, and must be signed anew once its expiry has passed. Under heavy trading that is every later swap in a pool that a lost frame used. New sends can run before the list.
 - **Test:** `a_lost_frame_voids_only_what_needed_it_and_that_is_listed_to_be_sent_again`.
