@@ -28,7 +28,7 @@ Under rules 1 to 5, bytes that name a key ran with the account's nonce. With key
 | Record each account's nonce at the cutover | Every ordinary transaction would read one more key. |
 | **Start a new key at the account's own nonce, on networks that began before rules 6** | Old bytes are all below it. It is a rule of validity, and costs nothing. |
 
-Networks that begin under rules 6 count from 0. The price on the others is that an unused key's start moves with the account's nonce, so a second transaction of a key can run without its first (N1026). The manual says so.
+Networks that begin under rules 6 count from 0. The price on the others is that an unused key's start moves with the account's nonce, so a second transaction of a key can run without its first (N1026). From rules 7 such a key [starts at 2^40](bugs/N1026-key-moved-with-its-account.md).
 
 ## The engine
 

@@ -48,7 +48,7 @@ impl Env {
             burns_base_fee: settings.fee_recipient.is_none(),
             gas_limit: settings.slot_gas_limit,
             chain_ids: params.chain_ids,
-            key_start: params.key_start(),
+            key_start: params.key_start().under(slot.rules),
             always_tips: false,
             ancestor_hash: Arc::new(move |chain, number| {
                 first.slot(number).map_or(B256::ZERO, |slot| history.ancestor_hash(chain, slot))

@@ -37,9 +37,23 @@ pub enum KeyStart {
     /// On a network that began before [`Rules::V6`]. Bytes that named a key then used the account's own nonce, so only a
     /// sequence that starts above all of those can never run them again.
     OwnNonce,
+    /// The same from [`Rules::V7`]: [`HIGH_NONCE`], so that a key does not move with its account. Only a genesis can put
+    /// the account's own nonce higher, and then that counts.
+    High,
+}
+
+/// No account can pay to use this many nonces, and JavaScript's numbers still hold it.
+pub const HIGH_NONCE: u64 = 1 << 40;
+
+impl KeyStart {
+    /// What it is in a slot with these rules.
+    pub fn under(self, rules: Rules) -> Self {
+        if self == Self::OwnNonce && rules >= Rules::V7 { Self::High } else { self }
+    }
 }
 
 impl Params {
+    /// That of the first slots with nonce keys. See [`KeyStart::under`] for later ones.
     pub fn key_start(&self) -> KeyStart {
         if self.rules >= Rules::V6 { KeyStart::Zero } else { KeyStart::OwnNonce }
     }
@@ -73,10 +87,12 @@ impl Sender {
     /// The next nonce, given what the signer's account and [the leaf](Self::nonce_leaf) hold.
     #[inline]
     pub fn next_nonce_in(&self, start: KeyStart, account: &Account, leaf: &Value) -> u64 {
-        match leaf {
-            Value::Word(next) if self.is_keyed() => next.saturating_to(),
-            _ if self.is_keyed() && start == KeyStart::Zero => 0,
-            _ => account.nonce,
+        match (leaf, start) {
+            _ if !self.is_keyed() => account.nonce,
+            (Value::Word(next), _) => next.saturating_to(),
+            (_, KeyStart::Zero) => 0,
+            (_, KeyStart::OwnNonce) => account.nonce,
+            (_, KeyStart::High) => account.nonce.max(HIGH_NONCE),
         }
     }
 

@@ -239,7 +239,8 @@ impl Term {
         } else if curfew.bars(&pending.transaction, ids) && self.pool.fit(&pending) != Fit::Occupied {
             Err(Overload::Paused.retry_in(SHED_RETRY))
         } else {
-            let next_nonce = || pending.sender().next_nonce(head.params.key_start(), &head.view);
+            let start = head.params.key_start().under(head.tip.env().rules);
+            let next_nonce = || pending.sender().next_nonce(start, &head.view);
             let is_owed = |nonce| may_be_owed(head, &self.pool, (pending.sender(), nonce));
             self.admission.forget_spent(&pending, next_nonce, is_owed);
             self.admission.check(&pending, &self.pool, closed)

@@ -34,11 +34,16 @@ impl Network {
         };
         let slot =
             Key::Storage(SYSTEM_ADDRESS, keccak256([transaction.signer.into_word(), *key].concat()).into());
-        let began_without_keys = self.params.rules < Rules::V6;
+        let (began_without_keys, rules) = (self.params.rules < Rules::V6, self.rules);
         let state = &mut self.context(transaction.home).journaled_state.database.state;
         let own = state.get(Key::Account(transaction.signer)).as_account().nonce;
+        let first = match began_without_keys {
+            false => 0,
+            true if rules < Rules::V7 => own,
+            true => own.max(1 << 40),
+        };
         Ok(Some(match state.get(slot).as_word().saturating_to() {
-            0 => NonceKey { slot, next: if began_without_keys { own } else { 0 }, own, gas: NEW_KEY_GAS },
+            0 => NonceKey { slot, next: first, own, gas: NEW_KEY_GAS },
             next => NonceKey { slot, next, own, gas: 0 },
         }))
     }

@@ -206,13 +206,18 @@ fn compare_with_keys(seed: u64) -> BTreeSet<String> {
     let mut dice = Dice(StdRng::seed_from_u64(seed));
     let mut network = Network::under([Rules::V6, Rules::V5][seed as usize % 2], genesis(&mut dice));
     let (mut reached, mut sent) = (BTreeSet::new(), Vec::new());
-    for _ in 0..4 {
+    for next_rules in [Rules::V6, Rules::V7, Rules::V7, Rules::V7] {
         let env = Env::new(&network.params, &network.open.header.env);
+        // So that some keys are first used under each version.
+        let last_key = 2 + 2 * u8::from(env.rules >= Rules::V7);
         for _ in 0..5 {
             let mut frame = Vec::new();
             for signer in (0..SIGNERS as u8).map(Signer) {
                 let mut fields = fields(&mut dice, &network, signer);
-                fields.access_list.0.push(naming_nonce_key(B256::with_last_byte(dice.below(3) as u8)));
+                fields
+                    .access_list
+                    .0
+                    .push(naming_nonce_key(B256::with_last_byte(dice.below((last_key + 1).into()) as u8)));
                 let sender = env.sender(&signer.sign(fields.clone()));
                 fields.nonce = sender.next_nonce(env.key_start, &network).unwrap();
                 let is_new = network.value(sender.home, sender.nonce_leaf()) == Value::Absent;
@@ -230,7 +235,7 @@ fn compare_with_keys(seed: u64) -> BTreeSet<String> {
         let mut again = network.clone();
         assert_eq!(again.frame(sent.clone()), [], "seed {seed}");
         network.seal();
-        network.header().env.rules = Rules::V6;
+        network.header().env.rules = next_rules;
     }
     let findings = network.check(None);
     assert!(findings.found.is_empty() && findings.compared["transactions"] > 40, "seed {seed}: {findings}");

@@ -6,9 +6,9 @@
 //! Never make one again.
 
 use crate::harness::{Cluster, Gateway, exits, flotilla, read_json, slot_of, until};
-use alloy_primitives::Address;
+use alloy_primitives::{Address, B256};
 use flotilla_load::{dev_accounts, keys::Signer, traffic::Unsigned};
-use flotilla_protocol::{Chain, ChainIds, HISTORY_ADDRESS, Rules, cluster};
+use flotilla_protocol::{Chain, ChainIds, HIGH_NONCE, HISTORY_ADDRESS, Rules, cluster};
 use serde_json::{Value, json};
 use std::{fs, path::Path};
 
@@ -142,6 +142,17 @@ fn resume(release: &Release) {
     let field = if release.rules >= Rules::V4 { "evmHash" } else { "hash" };
     let hash = &gateway.call(HOME, "eth_getBlockByNumber", json!([at, false]))[field];
     assert_eq!(&gateway.call(HOME, "eth_call", json!([call, "latest"])), hash);
+
+    let (key, payer) = (B256::repeat_byte(9), dev_accounts()[1]);
+    let first = if release.rules < Rules::V6 { HIGH_NONCE } else { 0 };
+    let next = gateway.call(HOME, "flotilla_getNonce", json!([payer.address, key]));
+    assert_eq!(next, format!("{first:#x}"));
+    let keyed = Unsigned::transfer(HOME, payer.address, 1).with_key(key);
+    let [_, payment] = [first, first + 1].map(|nonce| {
+        let signed = keyed.clone().sign(payer, nonce, &mut Signer::new(nonce), ChainIds::TEST);
+        gateway.send(&signed);
+        signed
+    });
 
     gateway.reaches("final", &payment);
     assert_eq!(cluster.status()["branch"], release.branch, "an old slot was rejected");

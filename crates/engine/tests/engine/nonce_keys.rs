@@ -8,7 +8,7 @@ use alloy_consensus::TxEip1559;
 use alloy_primitives::{Address, B256, U256};
 use flotilla_engine::{Forecasts, LeftOut, Limits};
 use flotilla_machine::Env;
-use flotilla_protocol::{Account, Key, KeyStart, Params, Value, naming_nonce_key};
+use flotilla_protocol::{Account, HIGH_NONCE, Key, KeyStart, Params, Value, naming_nonce_key};
 use std::collections::HashSet;
 
 const TARGET: Address = Address::repeat_byte(0x11);
@@ -63,6 +63,22 @@ fn a_key_that_starts_at_the_accounts_nonce_pays_and_refuses_as_in_the_machine() 
         let [ours, theirs] = [&mut parallel, &mut duel.serial]
             .map(|it| it.execute_in(&env, &duel.state, &offer, Limits::NONE));
         assert_eq!((difference(&ours, &theirs), theirs.batch.transactions.len()), (None, 4));
+        parallel.wait_for_background();
+        duel.apply(&theirs.batch);
+    }
+}
+
+#[test]
+fn a_key_that_starts_high_pays_and_refuses_as_in_the_machine() {
+    let (mut duel, mut parallel) = (Duel::new(), eager(&Params::default()));
+    let env = Env { key_start: KeyStart::High, ..duel.env() };
+    for round in 0..6 {
+        let ([a, b], first) = ([1, 2].map(|key| key + 2 * round as u8), HIGH_NONCE);
+        let sends = [(a, 0), (a, round), (a, first), (0, round), (a, first + 1), (b, first), (b, first + 1)];
+        let offer = Vec::from_iter(sends.map(|(key, nonce)| signed(user(0), keyed(key, nonce))));
+        let [ours, theirs] = [&mut parallel, &mut duel.serial]
+            .map(|it| it.execute_in(&env, &duel.state, &offer, Limits::NONE));
+        assert_eq!((difference(&ours, &theirs), theirs.batch.transactions.len()), (None, 5));
         parallel.wait_for_background();
         duel.apply(&theirs.batch);
     }

@@ -5,7 +5,7 @@ use crate::{error::RpcError, ledger::OwedNonces, limits, message::Params, mirror
 use alloy_eips::BlockId;
 use alloy_primitives::{Address, B256, U256};
 use alloy_rpc_types_eth::TransactionRequest;
-use flotilla_protocol::{Branch, Chain, Key, Refusal, Sender, StateReader, Value, nonce_key};
+use flotilla_protocol::{Branch, Chain, Key, KeyStart, Refusal, Sender, StateReader, Value, nonce_key};
 use std::{collections::BTreeMap, sync::Arc};
 
 /// A read of one key.
@@ -107,7 +107,13 @@ impl Api {
     pub(super) async fn nonce_in(&self, state: &mut State, sender: Sender) -> Result<u64, RpcError> {
         let leaf = state.read(sender.home, sender.nonce_leaf()).await?;
         let account = state.account(sender.home, sender.signer).await?;
-        Ok(sender.next_nonce_in(self.mirror.params.key_start(), &account, &leaf))
+        let start = match self.mirror.params.key_start() {
+            start @ KeyStart::OwnNonce if sender.is_keyed() => {
+                start.under(self.mirror.env(state.slot).await?.rules)
+            }
+            start => start,
+        };
+        Ok(sender.next_nonce_in(start, &account, &leaf))
     }
 
     /// A revoked transaction runs before its signer's new ones, unless it is dropped. So only the redo can tell.

@@ -6,8 +6,8 @@ use alloy_eips::eip2930::AccessListItem;
 use alloy_primitives::{B256, Bytes, TxKind, U256};
 use flotilla_machine::{Error, Estimate, Unsigned, gas::NEW_NONCE_KEY};
 use flotilla_protocol::{
-    EntryKind, Key, KeyStart, NONCE_KEY_ADDRESS, Refusal, Rules, Sender, StateReader, Transaction,
-    naming_nonce_key,
+    Account, EntryKind, HIGH_NONCE, Key, KeyStart, NONCE_KEY_ADDRESS, Refusal, Rules, Sender, StateReader,
+    Transaction, Value, naming_nonce_key,
 };
 
 /// A payment that names a key.
@@ -106,6 +106,30 @@ fn bytes_that_ran_before_rules_6_never_run_again() {
         assert_eq!(network.send(keyed(1, nonce)).gas_used, gas);
     }
     assert_eq!(next_nonces(&network), [3, 5, 3]);
+}
+
+#[test]
+fn under_rules_7_no_use_of_the_accounts_own_nonce_moves_an_old_networks_new_key() {
+    let mut network = Network::new();
+    (network.env.rules, network.env.key_start) = (Rules::V5, KeyStart::OwnNonce);
+    network.send(keyed(1, 0));
+    network.env.rules = Rules::V6;
+    network.send(keyed(2, 1));
+    (network.env.rules, network.env.key_start) = (Rules::V7, KeyStart::OwnNonce.under(Rules::V7));
+    let first = next_nonces(&network)[1];
+    network.send(keyed(0, 1));
+    assert_eq!(
+        refusal(&mut network, keyed(1, first + 1)),
+        Refusal::NonceTooHigh { expected: first, got: first + 1 }
+    );
+    assert_eq!(network.send(keyed(1, first)).gas_used, KEYED_GAS + NEW_NONCE_KEY);
+    assert_eq!(next_nonces(&network), [2, HIGH_NONCE + 1, 2]);
+    assert!(matches!(refusal(&mut network, keyed(1, 0)), Refusal::NonceTooLow { .. }));
+
+    // Old bytes of an account that began so high may have had any nonce below its own.
+    let account = Account { nonce: HIGH_NONCE + 5, ..Account::default() };
+    let sender = Sender { home: A, signer: USER, key: B256::repeat_byte(1) };
+    assert_eq!(sender.next_nonce_in(KeyStart::High, &account, &Value::Absent), account.nonce);
 }
 
 #[test]
