@@ -82,7 +82,7 @@ fn overstate_gas(parts: &mut [Part]) -> Option<()> {
     })
 }
 
-/// Takes a frame of one payment. It still replays, so only the log can show the fault.
+/// Takes a frame of one payment. It claims two reorgs, and so still replays: only the log can show the fault.
 fn fail_payment(parts: &mut [Part]) -> Option<()> {
     let [Part { entries, changes, .. }] = parts else { return None };
     let [Entry { context, kind: EntryKind::Home { raw, gas_used: gas @ 21_000, output, revisions }, .. }] =
@@ -95,7 +95,7 @@ fn fail_payment(parts: &mut [Part]) -> Option<()> {
     if let [(_, Value::Account(sender))] = &mut changes.writes[..] {
         sender.balance += value + U256::from(*gas) * U256::from(context.gas_price);
     }
-    (context.success, *gas, *output, *revisions) = (false, 0, failed_output(), 1);
+    (context.success, *gas, *output, *revisions) = (false, 0, failed_output(), 2);
     Some(())
 }
 

@@ -2,11 +2,17 @@
 //!
 //! The transaction runs no code, pays no fee and uses no gas, which no other entry can say. Its sender's next nonce
 //! becomes the one after its own.
+//!
+//! No replay can refute that a user's code crashed a builder, or took too long. So from rules 7 those are no causes for a
+//! transaction that runs none.
 
-use crate::{Access, CallFrame, Env, Error, Machine, Outcome, Scheme, Status, Touch, tx::Tx};
+use crate::{
+    Access, CallFrame, Env, Error, Machine, Outcome, Scheme, Status, Touch, exit::is_plain_withdrawal, tx::Tx,
+};
+use alloy_eips::eip7702::constants::EIP7702_DELEGATION_DESIGNATOR;
 use alloy_primitives::{Bytes, TxKind, U256};
 use alloy_sol_types::{Revert, SolError};
-use flotilla_protocol::{Executed, Key, Refusal, Rules, StateReader, Transaction};
+use flotilla_protocol::{Executed, Key, Refusal, Rules, StateReader, Transaction, Value};
 
 /// The output of every failed entry.
 pub fn failed_output() -> Bytes {
@@ -52,6 +58,52 @@ impl Machine {
             status: Status::Revert,
             gas_spent: 0,
         })
+    }
+
+    /// [`Machine::fail`] for an entry with so many `revisions`, or `None` if the transaction must run. That is so for a valid
+    /// exit, and for a valid payment to an account with no code, unless that may have failed on an earlier branch.
+    pub fn fail_for_cause(
+        &self,
+        env: &Env,
+        state: &(impl StateReader + ?Sized),
+        transaction: &Transaction,
+        revisions: u16,
+    ) -> Result<Option<Outcome>, Error> {
+        let (mut outcome, tx) = (self.fail(env, state, transaction)?, Tx::signed(env, transaction));
+        let is_payment = revisions == 1 && tx.input.is_empty() && tx.authorizations.is_none();
+        let (payee, touches) = (tx.to.into_to().filter(|_| is_payment), &mut outcome.access.touches);
+        if env.rules < Rules::V7 || !(payee.is_some() || is_plain_withdrawal(transaction, env.chain_ids)) {
+            return Ok(Some(outcome));
+        }
+        let (sender, account) = (env.sender(transaction), touches[0].before.as_account());
+        let leaf = &touches[touches.len() - 1].before;
+        // The gas of such a key's first use is not among the rules that need no state.
+        let may_lack_gas = sender.is_keyed() && *leaf == Value::Absent && transaction.nonce() > 0;
+        let is_next = sender.next_nonce_in(env.key_start, &account, leaf) == transaction.nonce();
+        if !is_next || may_lack_gas || tx.max_cost().is_none_or(|cost| account.balance < cost) {
+            return Ok(Some(outcome));
+        }
+        let mut read = |key: Key| {
+            let before = state.get(tx.home, &key).ok_or_else(|| Error::Missing(vec![(tx.home, key)]))?;
+            let is_new = touches.iter().all(|touch| touch.key != key);
+            touches.extend(is_new.then(|| Touch {
+                chain: tx.home,
+                key,
+                before: before.clone(),
+                after: None,
+            }));
+            Ok::<_, Error>(before)
+        };
+        let pays_code = match payee {
+            Some(payee) => read(Key::Account(payee))?.as_account().code_hash.is_some(),
+            None => false,
+        };
+        let has_cause = match account.code_hash {
+            _ if pays_code => true,
+            Some(hash) => !read(Key::Code(hash))?.as_code().starts_with(&EIP7702_DELEGATION_DESIGNATOR),
+            None => false,
+        };
+        Ok(has_cause.then_some(outcome))
     }
 
     /// [`Machine::fail`], with a call tree of one frame.

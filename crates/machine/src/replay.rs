@@ -33,6 +33,8 @@ pub enum ReplayError {
     Refused(Refusal),
     #[error("replay gives a different {0}")]
     Differs(&'static str),
+    #[error("it has a failed entry, but nothing kept it from running")]
+    NoCause,
     #[error("its journal is impossible: {0}")]
     Impossible(&'static str),
 }
@@ -80,8 +82,9 @@ impl Machine {
                 let transaction =
                     transaction.filter(|transaction| transaction.raw == *raw && transaction.home == chain);
                 let transaction = transaction.ok_or(ReplayError::Differs("transaction"))?;
-                let Outcome { executed, access, .. } = if entry.is_failed_entry() {
-                    self.fail(env, state, transaction)?
+                let Outcome { executed, access, .. } = if let Some(failed) = entry.as_failed() {
+                    self.fail_for_cause(env, state, transaction, failed.revisions)?
+                        .ok_or(ReplayError::NoCause)?
                 } else {
                     self.replay_home(env, state, entry, &Tx::signed(env, transaction))?
                 };

@@ -64,6 +64,8 @@ pub(super) struct Item {
     pub is_barred: bool,
     /// It may fail, so an offer either starts with it or ends before it.
     pub needs_review: bool,
+    /// It has stopped the engine, but the rules do not let it fail. So the plain machine runs it alone, as a verifier would.
+    pub skips_engine: bool,
     pub cost: Cost,
     /// Given if it may need a trial.
     pub hints: Option<Arc<Hints>>,

@@ -261,11 +261,12 @@ impl RedoQueue {
         }
     }
 
-    /// `execute` runs an offer in strict order, [allowing](flotilla_engine::Engine::allow) some so long.
+    /// `execute` runs an offer in strict order, [allowing](flotilla_engine::Engine::allow) some so long. With no such times it
+    /// uses only the plain machine.
     pub fn attempt(
         &mut self,
         mut setting: Setting,
-        execute: impl FnOnce(&[Arc<Transaction>], LongRuns) -> (Outcome, LongRuns),
+        execute: impl FnOnce(&[Arc<Transaction>], Option<LongRuns>) -> (Outcome, LongRuns),
     ) -> Progress {
         assert!(self.loans.is_empty(), "nothing passes what is owed");
         self.budget.tick(setting.now);
@@ -282,20 +283,21 @@ impl RedoQueue {
         }
         let (mut progress, can_next_run) = self.fail_or_drop(&mut setting);
         let executes = progress.places == 0 && can_next_run;
+        let skips_engine = executes && self.items[0].skips_engine;
         if executes {
-            let cleared =
-                self.offer(0, setting.end).take_while(|item| !self.probation.holds(item, setting.slot.slot));
+            let next = self.offer(0, setting.end).take(if skips_engine { 1 } else { usize::MAX });
+            let cleared = next.take_while(|item| !self.probation.holds(item, setting.slot.slot));
             let offer = Vec::from_iter(cleared.filter_map(|item| item.transaction.clone()));
             if offer.is_empty() {
                 return Progress { trial: self.ask_child(0, &mut setting), ..progress };
             }
-            let allowed = allowances(self.items.iter().take(offer.len()));
+            let allowed = (!skips_engine).then(|| allowances(self.items.iter().take(offer.len())));
             progress = self.settle(offer.len(), execute(&offer, allowed), &mut setting);
             progress.garbage.extend(offer);
         }
         if progress.places > 0 {
             self.issue(Halfway::writes_of(&progress.batch));
-            self.probation.note_frame(&progress.batch, executes, self.issued_to);
+            self.probation.note_frame(&progress.batch, executes && !skips_engine, self.issued_to);
         }
         progress
     }
@@ -504,7 +506,11 @@ fn fitting<'a>(items: impl Iterator<Item = &'a Item>) -> usize {
 
 /// Whether it is a revoked transaction that has given no trouble.
 fn is_plain(item: &Item) -> bool {
-    item.runnable().is_some() && item.keeps_nonce && !item.needs_review && item.cost.is_untouched()
+    item.runnable().is_some()
+        && item.keeps_nonce
+        && !item.needs_review
+        && !item.skips_engine
+        && item.cost.is_untouched()
 }
 
 impl Setting<'_> {

@@ -53,8 +53,15 @@ impl Reviewer {
             return Ruling::Run;
         }
         let transaction = item.transaction.as_ref().filter(|_| item.keeps_nonce);
-        match transaction.map(|transaction| self.machine.fail(env, state, transaction)) {
-            Some(Ok(outcome)) => Ruling::Fail(outcome.into()),
+        match transaction
+            .map(|transaction| self.machine.fail_for_cause(env, state, transaction, item.revisions))
+        {
+            Some(Ok(Some(outcome))) => Ruling::Fail(outcome.into()),
+            Some(Ok(None)) => {
+                tracing::error!(place = item.place, "a transaction that may not fail has stopped the engine");
+                (item.is_barred, item.hints, item.skips_engine) = (false, None, true);
+                Ruling::Run
+            }
             Some(Err(Error::Missing(keys))) => Ruling::Wait(keys),
             Some(Err(Error::Refused(_))) | None => Ruling::Drop,
         }

@@ -65,7 +65,9 @@ pub(super) fn batch_of(owed: &[(Arc<Transaction>, u64)]) -> Batch {
             TxContext { hash, signer, home, declared: ChainSet::only(home), gas_price: 1, success: true };
         let executed =
             Executed { context, gas_used, output: Bytes::new(), logs: Vec::new(), journal: Vec::new() };
-        batch.transactions.push(Included { transaction, executed: executed.into(), revisions: 0 });
+        // With no gas it is a failed entry, which follows a reorg.
+        let revisions = u16::from(gas_used == 0);
+        batch.transactions.push(Included { transaction, executed: executed.into(), revisions });
     }
     batch
 }

@@ -264,10 +264,18 @@ impl Term {
                         clock: executor.clock.clone(),
                     };
                     redo.queue.attempt(setting, |offer, allowed| {
-                        executor.allow(allowed);
-                        let mut outcome = executor.execute((view, view), env, offer, limits, is_checked);
+                        let (mut outcome, long_runs) = match allowed {
+                            Some(allowed) => {
+                                executor.allow(allowed);
+                                (
+                                    executor.execute((view, view), env, offer, limits, is_checked),
+                                    executor.long_runs(),
+                                )
+                            }
+                            None => (executor.plain().execute(view, env, offer, limits), Default::default()),
+                        };
                         FeeRecipient::mark_uses(&mut outcome, env);
-                        (outcome, executor.long_runs())
+                        (outcome, long_runs)
                     })
                 }
             };

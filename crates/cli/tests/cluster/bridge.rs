@@ -26,8 +26,8 @@ fn up_resumes_a_bridge_whose_anvil_stopped_an_hour_ago() {
     cluster.resume(&flags);
 }
 
-/// Forces a withdrawal, and has builders crash on it in a redo. Returns once its failed entry is final.
-fn fail_an_exit(cluster: &Cluster, gateway: &Gateway) {
+/// Forces a withdrawal, and has builders crash on it in a redo. Returns once it is final.
+fn crash_on_an_exit(cluster: &Cluster, gateway: &Gateway) {
     let (user, file) = (Key::derived(SECRET).address(), cluster.dir.path().join("user.key"));
     fs::write(&file, SECRET.to_string()).unwrap();
     let anvil = Node::new(Network::Ethereum, cluster.url(900));
@@ -50,21 +50,20 @@ fn fail_an_exit(cluster: &Cluster, gateway: &Gateway) {
     cluster.command(&["reorg", "--depth=2"]).output().unwrap();
     until("its nonce is used for good", || has_used_nonce("finalized"));
     let balance = until("the gateway answers", || read("eth_getBalance", "finalized"));
-    assert_eq!(balance.to::<u128>(), COIN, "the exit has no failed entry");
+    assert!(balance.to::<u128>() < COIN, "the exit has a failed entry");
 }
 
-/// Attesters cannot tell such an exit from one that a builder failed on purpose.
 fn is_served(flags: &[&str]) -> bool {
     let size = ["--bridge", "--chains=2", "--chain-nodes=2", "--slot-ms=2000", "--fault-injection"];
     let cluster = Cluster::up(&[&size, flags].concat());
-    fail_an_exit(&cluster, &cluster.gateway(0));
-    let failed_by = cluster.status()["final_slot"].as_u64().unwrap();
+    crash_on_an_exit(&cluster, &cluster.gateway(0));
+    let ran_by = cluster.status()["final_slot"].as_u64().unwrap();
     let get = |path: String| -> Option<Value> {
         let mut reply = ureq::get(format!("{}/{path}", cluster.url(901))).call().ok()?;
         serde_json::from_str(&reply.body_mut().read_to_string().ok()?).ok()
     };
     until("an attester signs a checkpoint that has the exit", || {
-        let slot = get("slot".into())?.as_u64().filter(|slot| *slot >= failed_by)?;
+        let slot = get("slot".into())?.as_u64().filter(|slot| *slot >= ran_by)?;
         let statement: Bytes = get(format!("checkpoint/{slot}"))?["statement"].as_str()?.parse().ok()?;
         let (_, delivered, served) = <(u64, u64, u64)>::abi_decode(&statement[..96]).unwrap();
         (delivered == 1).then_some(served == 1)
@@ -73,15 +72,13 @@ fn is_served(flags: &[&str]) -> bool {
 
 #[test]
 #[ignore = "needs the bridge's contracts, which tests/run builds"]
-#[should_panic(expected = "U30:")]
-fn known_u30_a_follower_counts_an_exit_that_failed_in_a_crash_as_served() {
-    assert!(is_served(&[]), "U30: it is owed");
+fn an_exit_that_crashes_builders_in_a_redo_runs_and_a_follower_counts_it_as_served() {
+    assert!(is_served(&[]), "it is owed");
 }
 
 #[test]
 #[ignore = "needs the bridge's contracts, which tests/run builds"]
-#[should_panic(expected = "U30:")]
-fn known_u30_an_attester_with_no_state_counts_an_exit_that_failed_in_a_crash_as_served() {
+fn an_exit_that_crashes_builders_in_a_redo_runs_and_an_attester_with_no_state_counts_it_as_served() {
     let exports = tempfile::tempdir().unwrap();
-    assert!(is_served(&["--exports", &format!("file://{}", exports.path().display())]), "U30: it is owed");
+    assert!(is_served(&["--exports", &format!("file://{}", exports.path().display())]), "it is owed");
 }

@@ -67,9 +67,18 @@ fn a_culprit_fails_however_long_its_keys_take_to_come() {
 
 #[test]
 fn a_culprit_is_tried_with_the_nonce_that_a_failed_entry_gives_it() {
-    let owed = [pay(PAYEE, 0), (sign(0, 0, address(PAYEE), PLENTY), 21_000), pay(PAYEE, 1), pay(0, 1)];
+    let culprit = (call(PAYEE, 1, WALKER), 200_000);
+    let owed = [pay(PAYEE, 0), (sign(0, 0, address(PAYEE), PLENTY), 21_000), culprit, pay(0, 1)];
     let culprit = owed[2].0.hash;
     assert_eq!(succeed(&owed, move |it, _| it.hash == culprit).finish(&owed), [1, 3]);
+}
+
+#[test]
+fn a_culprit_that_runs_no_users_code_does_not_fail() {
+    let exit = (crate::testing::sign_exit(0, 1, U256::ONE), 200_000);
+    let owed = [pay(0, 0), exit, (call(10, 0, WALKER), 200_000), pay(0, 2), pay(0, 3)];
+    let culprits = [0, 1, 2, 3].map(|place| owed[place].0.hash);
+    assert_eq!(succeed(&owed, move |it, _| culprits.contains(&it.hash)).finish(&owed), [0, 1, 3, 4]);
 }
 
 #[test]
