@@ -598,6 +598,16 @@ fn an_old_slot_that_is_rejected_after_the_cutover_is_redone_under_rules_6() {
 }
 
 #[test]
+#[should_panic(expected = "V16:")]
+fn known_v16_a_redo_across_the_cutover_keeps_its_rules() {
+    let mut bench = Bench::under(Rules::V3);
+    bench.slots(3);
+    bench.cut_over();
+    ["v0", "v1"].into_iter().for_each(|verifier| bench.reject(verifier, 2, true));
+    assert_eq!(bench.tip.env().rules, Rules::V3, "V16: its results can change");
+}
+
+#[test]
 fn a_placement_must_follow_the_last_and_leave_no_shard_unheld_and_outlives_a_snapshot() {
     use flotilla_protocol::{Holder, Placement, Shard, Split};
     let mut bench = Bench::new();
