@@ -6,6 +6,6 @@
 - **What lost:**
   - Not vetoing a slot that is only a little ahead. A forger would name just such a slot.
   - Fetching records from each other. An attester with no state keeps none, and needs witnesses that a follower does not keep.
-- **Left:** the slots that two running attesters never got. Stopping one of the two lets those count as well.
+- **Left:** the slots that two running attesters never got. Stopping one of the two lets those count as well. That is [a limit](../limits-of-the-bridge.md).
 - **Cost:** a checkpoint waits 2 s for an attester that is silent, and as long again after a drop.
 - **Test:** "with two attesters stuck behind…", in `tests/clients/bridge/vetoes.mjs`.

@@ -65,6 +65,7 @@ sol! {
         function isTrustee(address account) returns (bool);
         function paid(uint256 index) returns (uint256);
         function trustee() returns (address);
+        function owner() returns (address);
         function firstAttesters(uint256 place) returns (address);
         function vetoedBy(bytes32 digest) returns (address);
         function rotationNonce() returns (uint256);

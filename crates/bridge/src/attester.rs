@@ -5,6 +5,7 @@
 //! | `/slot` | The newest final slot that it has verified, and may sign |
 //! | `/record` | The newest slot that it can come to sign while no node runs, and its record's hash |
 //! | `/message/<hash>` | The message that led to this hash of the queue, after the hash before it, or null |
+//! | `/leeway` | The [`Leeway`](crate::Leeway), for a builder whose own Ethereum node fails |
 //! | `/metrics` | What its [`Watch`] has seen |
 //! | `/veto` | Its signature against the last checkpoint that it vetoed, or null |
 //! | `/queue/<count>` | An [`Attestation`] of the queue's hash after that many finalized messages |
@@ -85,6 +86,8 @@ impl Attester {
                 get(|desk, client, Path(count)| answer(desk, client, move |it| it.queue(count))),
             )
             .with_state(Desk::new(&attester, THREADS))
+            .route("/leeway", get(|desk, client| answer(desk, client, |it| it.deployment.leeway_now())))
+            .with_state(Desk::new(&attester, 1))
             .route("/checkpoint/{slot}", get(checkpoint))
             .with_state(Desk::new(&attester, 1))
     }

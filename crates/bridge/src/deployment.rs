@@ -5,7 +5,6 @@ use crate::{
     abi::{Bridge, Checkpoint, Portal, declaration},
     head::Header,
     rpc::{Receipt, calling},
-    send::Until,
 };
 use alloy_consensus::TxEip1559;
 use alloy_eips::BlockNumberOrTag;
@@ -42,7 +41,7 @@ pub fn deploy<T, E: From<Error>>(
         Portal::constructorCall { owner, attesters, chains, delay: U256::from(delay_s), daily_cap, trustee };
     let input = [&portal_code[..], &arguments.abi_encode()].concat().into();
     let creation = TxEip1559 { to: TxKind::Create, value: genesis_coin, input, ..TxEip1559::default() };
-    ethereum.send_then(Until::Mined, key, creation, |receipt| {
+    ethereum.send_then(ethereum.until_sure(), key, creation, |receipt| {
         let portal = receipt.contract_address.ok_or(Error::Reverted(receipt.transaction_hash))?;
         let arguments = Bridge::constructorCall { ethereum_chain_id, portal, attesters };
         record(portal, [&bridge_code[..], &arguments.abi_encode()].concat().into())

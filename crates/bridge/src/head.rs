@@ -3,6 +3,7 @@
 use crate::{
     Error, Node, Result,
     rpc::{Receipt, retrying},
+    send::RESEND_INTERVAL,
 };
 use alloy_eips::BlockNumberOrTag::{self, Finalized, Latest};
 use alloy_primitives::{B256, U64};
@@ -10,6 +11,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use std::{
     sync::atomic::Ordering::Relaxed,
+    thread,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -17,13 +19,20 @@ use std::{
 pub(crate) const BLOCK_S: u64 = 12;
 const MOST_LAG: Duration = Duration::from_secs(5 * BLOCK_S);
 /// For what can be done again. It leaves room for this machine's clock to be wrong.
-const MOST_AGE: Duration = Duration::from_secs(600);
+pub(crate) const MOST_AGE: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Copy, Deserialize)]
 pub(crate) struct Header {
     pub number: U64,
     pub hash: B256,
     pub timestamp: U64,
+}
+
+impl Header {
+    pub fn within(self, most_age: Duration) -> Result<Self> {
+        let age = unix_time().saturating_sub(self.timestamp.to());
+        if age > most_age.as_secs() { Err(Error::Behind(age)) } else { Ok(self) }
+    }
 }
 
 pub fn unix_time() -> u64 {
@@ -61,9 +70,7 @@ impl Node {
             head if head.number < U64::from(least) => Err(Error::LacksBlock(least)),
             head => Ok(head),
         };
-        let head = retrying(MOST_LAG, look, |error| matches!(error, Error::LacksBlock(_)))?;
-        let age = unix_time().saturating_sub(head.timestamp.to());
-        if age > most_age.as_secs() { Err(Error::Behind(age)) } else { Ok(head) }
+        retrying(MOST_LAG, look, |error| matches!(error, Error::LacksBlock(_)))?.within(most_age)
     }
 
     /// The number of the newest finalized block, and a head that is not behind it. While finality stalls, nodes drop that
@@ -72,6 +79,14 @@ impl Node {
         let (finalized, head) = (self.header(Finalized)?, self.head()?);
         let has_it = head.number > finalized.number || head.hash == finalized.hash;
         if has_it { Ok((finalized.number.to(), head)) } else { Err(Error::LacksBlock(finalized.number.to())) }
+    }
+
+    /// Waits until Ethereum has finalized this block or another in its place.
+    pub(crate) fn becomes_final(&self, block: Header) -> Result<bool> {
+        while self.header(Finalized)?.number < block.number {
+            thread::sleep(RESEND_INTERVAL);
+        }
+        Ok(self.header(block.number.into())?.hash == block.hash)
     }
 
     pub(crate) fn has_finalized(&self, receipt: &Receipt) -> Result<bool> {

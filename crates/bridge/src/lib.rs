@@ -161,6 +161,15 @@ pub enum Error {
     PaidShort { due: alloy_primitives::U256, paid: alloy_primitives::U256 },
     #[error("this needs a portal of version {} or later", *.0 as u64)]
     OldPortal(Version),
+    #[error(
+        "0.5.0 or an earlier release deployed this bridge, whose contracts have faults that can lose a deposit. Use a new \
+         bridge. If you need gas to leave this one, pass --despite-old-contracts"
+    )]
+    OldContracts,
+    #[error(
+        "the trustee gains from a freeze, so it must be neither the owner nor an attester, who can force one"
+    )]
+    InterestedTrustee,
     #[error("this portal has a trustee, whom `flotilla bridge rotate --trustee` replaces")]
     NoNominations,
     #[error("this attester has not reached slot {0}")]

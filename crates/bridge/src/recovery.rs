@@ -98,7 +98,7 @@ impl Deployment {
     /// Posts a message that asks for nothing, and gives its final index. Unless the network serves it, the portal freezes.
     pub fn ping(&self, key: &Key) -> Result<U256> {
         let post = calling(self.config.portal, &Portal::exitCall { transaction: Bytes::new() });
-        let receipt = self.ethereum.send_finally(key, post)?;
+        let receipt = self.ethereum.send(key, post)?;
         let enqueued = receipt.events::<Portal::Enqueued>(self.config.portal).next();
         Ok(enqueued.ok_or(Error::NoEffect(receipt.transaction_hash))?.index)
     }

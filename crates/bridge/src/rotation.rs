@@ -35,11 +35,18 @@ impl Deployment {
     /// Gives the Unix time from which it can be finished. If it is under way already, its notice goes on.
     pub fn announce_rotation(&self, owner: &Key, change: &Change, approvals: Vec<Bytes>) -> Result<u64> {
         let (next, digest) = self.rotation(change)?;
-        if self.rotates_at()?.is_none() || self.portal(Portal::announcedCall {})? != next.abi_encode() {
-            let receipt = self.send_to_portal(owner, self.announcing((next, digest), approvals)?)?;
-            return receipt.then(self.portal(Portal::rotatesAtCall {}));
+        loop {
+            let head = self.ethereum.head()?;
+            let due = self.portal_at(head, Portal::rotatesAtCall {})?;
+            if due == 0 || self.portal_at(head, Portal::announcedCall {})? != next.abi_encode() {
+                break;
+            }
+            if self.ethereum.becomes_final(head)? {
+                return Ok(due);
+            }
         }
-        self.portal(Portal::rotatesAtCall {})
+        let receipt = self.send_to_portal(owner, self.announcing((next, digest), approvals)?)?;
+        receipt.then(self.portal(Portal::rotatesAtCall {}))
     }
 
     pub fn cancel_rotation(&self, owner: &Key) -> Result<()> {
@@ -111,7 +118,16 @@ impl Deployment {
                 return Err(Error::BadRotation("a new key is an attester already"));
             }
         }
+        if let Some(new) = *trustee
+            && (new == self.portal(Portal::ownerCall {})?
+                || self.is_attester(new)? && !leaving.contains(&new))
+        {
+            return Err(Error::InterestedTrustee);
+        }
         let trustee = trustee.map_or_else(|| self.portal(Portal::trusteeCall {}), Ok)?;
+        if joining.contains(&trustee) {
+            return Err(Error::InterestedTrustee);
+        }
         let rotation = Rotation { leaving, joining, trustee };
         let digest = rotation.digest(self.id()?, self.portal(Portal::rotationNonceCall {})?);
         Ok((rotation, digest))

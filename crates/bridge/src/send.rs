@@ -24,7 +24,7 @@ use std::{
 
 const FIRST_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Polls also slow down to this.
-const RESEND_INTERVAL: Duration = Duration::from_millis(1500);
+pub(crate) const RESEND_INTERVAL: Duration = Duration::from_millis(1500);
 /// A node can lose sight of a transaction for a few polls while it is mined.
 const LONGEST_UNSEEN: Duration = Duration::from_secs(3);
 /// One behind a balancer may not see it for some blocks.
@@ -61,15 +61,20 @@ impl Node {
     /// Fills in the chain, nonce and fees, and the gas if that is 0. Then sends it, and waits for it to succeed. If the
     /// outbox has it from an earlier run, this goes on with that one.
     pub(crate) fn send(&self, key: &Key, tx: TxEip1559) -> Result<Receipt> {
+        self.send_then(self.until_sure(), key, tx, Ok)
+    }
+
+    /// The same for a step that only leads to another, and of which the user is not told.
+    pub(crate) fn send_step(&self, key: &Key, tx: TxEip1559) -> Result<Receipt> {
         self.send_then(Until::Mined, key, tx, Ok)
     }
 
-    /// The same, and it waits until no reorg can change the receipt.
-    pub(crate) fn send_finally(&self, key: &Key, tx: TxEip1559) -> Result<Receipt> {
-        self.send_then(Until::Finalized, key, tx, Ok)
+    /// A command tells its user, who acts on that. A relayer tells nobody, and starts each turn from what the chain shows.
+    pub(crate) fn until_sure(&self) -> Until {
+        if self.outbox.is_some() { Until::Finalized } else { Until::Mined }
     }
 
-    /// The same, and it stays in the outbox unless `record` succeeds.
+    /// The same as [`Node::send`], and it stays in the outbox unless `record` succeeds.
     pub(crate) fn send_then<T, E: From<Error>>(
         &self,
         until: Until,
@@ -208,6 +213,7 @@ impl Node {
         }
         let began = Instant::now();
         let (mut seen, mut sent, mut warned, mut was_taken) = (began, began, began, false);
+        let mut is_told = false;
         loop {
             was_taken |= refusal.is_none();
             // Each client has its own words for a replacement that offers too little.
@@ -228,7 +234,11 @@ impl Node {
                 }
                 _ => Progress::Unseen,
             };
-            if !matches!(progress, Progress::Confirming) && sent.elapsed() >= RESEND_INTERVAL {
+            let is_confirming = matches!(progress, Progress::Confirming);
+            if is_confirming && self.network == Network::Ethereum && !std::mem::replace(&mut is_told, true) {
+                tracing::info!("it is mined, and Ethereum takes about 15 minutes to finalize it");
+            }
+            if !is_confirming && sent.elapsed() >= RESEND_INTERVAL {
                 let wait = match began.elapsed() >= LONG_WAIT {
                     false => Wait::Short,
                     true if is_blocked => Wait::Blocked,

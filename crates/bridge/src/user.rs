@@ -1,7 +1,7 @@
 //! Deposits, withdrawals and refunds.
 
 use crate::{
-    BRIDGE, COIN, Deployment, Error, Key, Result,
+    BRIDGE, COIN, Deployment, Error, Key, Result, Version,
     abi::{Bridge, Checkpoint, Portal, allowanceCall, approveCall},
     exit,
     rpc::{Receipt, calling, events},
@@ -22,7 +22,7 @@ pub struct Transfer {
 
 impl Deployment {
     /// Gives the message's index, once Ethereum has finalized it. Until then a reorg can change it, or drop the deposit.
-    pub fn deposit(&self, key: &Key, transfer: Transfer) -> Result<U256> {
+    pub fn deposit(&self, key: &Key, transfer: Transfer, despite_old_contracts: bool) -> Result<U256> {
         let Transfer { chain, token, amount, to } = transfer;
         let portal = self.config.portal;
         let mut deposit = calling(portal, &Portal::depositCall { token, amount, chain: chain.number(), to });
@@ -30,16 +30,19 @@ impl Deployment {
         if chain.number() > self.chains()? {
             return Err(Error::NoChain(chain));
         }
-        if token == COIN {
-            deposit.value = U256::from(amount);
-        } else {
+        deposit.value = U256::from(if token == COIN { amount } else { 0 });
+        let saved = || self.ethereum.saved(key, &deposit);
+        if self.config.version < Version::V3 && !despite_old_contracts && saved()?.is_none() {
+            return Err(Error::OldContracts);
+        }
+        if token != COIN {
             // A reorg may have dropped the approval before a saved deposit.
             let next = self.ethereum.nonce(key.address(), Pending)?;
-            if self.ethereum.saved(key, &deposit)?.is_none_or(|saved| saved.nonce > next) {
+            if saved()?.is_none_or(|saved| saved.nonce > next) {
                 self.allow(key, token, U256::from(amount))?;
             }
         }
-        let receipt = self.ethereum.send_finally(key, deposit)?;
+        let receipt = self.ethereum.send(key, deposit)?;
         Ok(receipt
             .events::<Portal::Enqueued>(portal)
             .next()
@@ -54,16 +57,16 @@ impl Deployment {
             [U256::ZERO, amount].map(|amount| calling(token, &approveCall { spender, amount }));
         for earlier in [&reset, &approval] {
             if ethereum.saved(key, earlier)?.is_some() {
-                ethereum.send(key, earlier.clone())?;
+                ethereum.send_step(key, earlier.clone())?;
             }
         }
         let allowed =
             ethereum.read_at(token, &allowanceCall { owner: key.address(), spender }, ethereum.head()?)?;
         if allowed < amount {
             if !allowed.is_zero() {
-                ethereum.send(key, reset)?;
+                ethereum.send_step(key, reset)?;
             }
-            ethereum.send(key, approval)?;
+            ethereum.send_step(key, approval)?;
         }
         Ok(())
     }

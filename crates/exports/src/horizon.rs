@@ -47,7 +47,8 @@ impl Horizon {
                     match archive.info(last.slot() + 1).await {
                         Ok(next) if next.header.extends(&last) => last = next.header,
                         Err(error) if !error.is_not_found() => return Err(error.into()),
-                        Err(_) if archive.later_than(last.slot()).await?.is_none() => continue 'archives,
+                        // Only a listing sees across a long gap.
+                        Err(_) if archive.newest_slot().await? <= last.slot() => continue 'archives,
                         _ => break,
                     }
                 }

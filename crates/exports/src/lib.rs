@@ -43,7 +43,10 @@ pub enum Error {
     Gap(u64),
     #[error("the export of slot {slot} is no longer kept: they begin at slot {first}")]
     Expired { slot: u64, first: u64 },
-    #[error("the export of slot {0} and the archive have different records or roots")]
+    #[error(
+        "the export of slot {0} and the archive have different records or roots. If a restore gave that slot up, read a \
+         copy of the archive that was made since"
+    )]
     Unlike(u64),
     #[error(
         "the export of slot {0} is not of this log's history, and may be of another copy of the network. Publish to \

@@ -12,7 +12,7 @@ import { call, declaring, system } from "../contracts.mjs";
 import { FAUCET, GATEWAY, ask, chainId, connect, eventually, reached, rpc } from "../support.mjs";
 import { pidsOf } from "../tools/operator.mjs";
 import { survivesFaults } from "./faults.mjs";
-import { BINARY, COIN, DIR, Refuser, Token, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, messages, mined, newKey, newestFollower, ownerKey, paidOnce, portal, without } from "./network.mjs";
+import { BINARY, COIN, DEPOSIT, DIR, Refuser, Token, allDelivered, anvil, attested, balance, bridge, config, contract, deposit, ethereum, faultyNode, flotilla, listToken, messages, mined, newKey, newestFollower, ownerKey, paidOnce, portal, without } from "./network.mjs";
 import { checkpoint, claim, pass, takesPayments, wait } from "./waits.mjs";
 
 const ETHER = parseEther("1");
@@ -95,7 +95,7 @@ test("a key gets its own deposit and a credit that it demands, whatever its dele
     await client.sendTransactionSync({ to: FAUCET.address, authorizationList: [authorization] });
     const credit = await portal.read("queueLength");
     await deposit(COIN, 3n, chain, address);
-    await flotilla("bridge", "deposit", "--chain", chain, "--amount", 4, ...flags);
+    await flotilla(...DEPOSIT, "--chain", chain, "--amount", 4, ...flags);
     await allDelivered();
     assert.equal(await balance(chain, COIN, address), 4n);
     await mined(await ethereum.sendTransaction({ ...call(portal, "exit", toHex(credit, { size: 32 })), account }));
@@ -149,7 +149,7 @@ test("a credit's recipient gets over 250,000 gas, though its payment declares 64
 
 test("no checkpoint serves an exit that is ignored", async () => {
   const [{ account, flags }, { address: to }] = [await newKey(), await newKey()];
-  await flotilla("bridge", "deposit", "--chain", 20, "--amount", ETHER, ...flags);
+  await flotilla(...DEPOSIT, "--chain", 20, "--amount", ETHER, ...flags);
   await allDelivered();
   const before = await balance(0, COIN, to);
   /** @param {string[]} more */
@@ -241,6 +241,7 @@ test("a portal outside a local test chain needs a trustee, and time for vetoes",
   await assert.rejects(flotilla(...deploying(dir, file, mainnet)), /give --trustee/);
   const trustee = toHex(7, { size: 20 });
   await assert.rejects(flotilla(...deploying(dir, file, mainnet), "--trustee", trustee, "--delay-s", 599), /at least 600/);
+  for (const it of [FAUCET.address, toHex(5, { size: 20 })]) await assert.rejects(flotilla(...deploying(dir, file, mainnet), "--trustee", it), /gains from a freeze/);
   const address = /** @type {import("viem").Hex} */ (await flotilla(...deploying(dir, file, config.ethereum), "--trustee", trustee));
   assert.equal(await contract(ethereum, address, portal.abi).read("trustee"), trustee);
 });
@@ -251,7 +252,7 @@ test("a command pays once", async (t) => {
   /** @param {string} dir */
   const backing = (dir) => balance(0, COIN, JSON.parse(readFileSync(join(dir, "bridge.json"), "utf8")).portal);
   /** @param {string} node */
-  const depositing = (node, amount = 5) => ["bridge", "deposit", "--chain", 2, "--amount", amount, "--ethereum", node, ...flags];
+  const depositing = (node, amount = 5) => [...DEPOSIT, "--chain", 2, "--amount", amount, "--ethereum", node, ...flags];
 
   await t.test("though polls fail and the node loses its transaction", async (t) => {
     const [dir, before, failing] = [join(DIR, "../flaky"), await sent(), new Set(["eth_sendRawTransaction", "eth_getTransactionReceipt"])];
@@ -522,7 +523,7 @@ test("when the network ends", async (t) => {
   await t.test("users leave after seven days, with only a follower's help", async () => {
     // It takes a follower some seconds to count as stale.
     await eventually(async () => (await ask(`${await newestFollower()}/chain/1`, "eth_blockNumber")).error);
-    const message = await flotilla("bridge", "deposit", "--chain", 3, "--amount", 77, ...user.flags);
+    const message = await flotilla(...DEPOSIT, "--chain", 3, "--amount", 77, ...user.flags);
     await flotilla("bridge", "ping", "--dir", join(DIR, "../planned"), "--key", user.file);
     await wait(6);
     await assert.rejects(flotilla("bridge", "refund", message, ...user.flags), /NotFrozen/);

@@ -234,6 +234,9 @@ test("after a rotation the new key counts on both sides, and the old on neither"
   /** @param {string[]} flags */
   const rotate = (...flags) => flotilla("bridge", "rotate", "--replace", `${leaving}=${joining.address}`, "--trustee", trustee.address, ...flags);
   await assert.rejects(rotate(...joining.flags), /is not one of the portal's attesters/);
+  for (const flags of [[owner.address], [leaving], [joining.address, "--replace", `${leaving}=${joining.address}`]]) {
+    await assert.rejects(flotilla("bridge", "rotate", "--trustee", ...flags, ...joining.flags), /gains from a freeze/);
+  }
   const approve = async () => (await Promise.all([4, 0, 2].map((number) => rotate("--dir", DIR, "--key", join(DIR, `bridge/attester-${number}.key`))))).flatMap((it) => ["--approval", it]);
   const stale = await approve();
   await flotilla("bridge", "rotate", "--cancel", ...owner.flags);

@@ -25,6 +25,9 @@ const json = (...path) => JSON.parse(readFileSync(join(...path), "utf8"));
 /** @type {{ version?: number, portal: Hex, ethereum: string, attesters: string[] }} */
 export const config = json(DIR, "bridge.json");
 
+/** The start of a command that deposits, into any version. */
+export const DEPOSIT = ["bridge", "deposit", ...((config.version ?? 1) < 3 ? ["--despite-old-contracts"] : [])];
+
 /** As the portal's owner. */
 export const ethereum = createWalletClient({ account: FAUCET, chain, transport: http(config.ethereum, { timeout: 120_000 }), cacheTime: 0 }).extend(publicActions);
 
@@ -114,8 +117,14 @@ export async function newKey(key = generatePrivateKey()) {
   return { account, address: account.address, file, flags: ["--dir", DIR, "--key", file] };
 }
 
-/** What the command prints. @param {unknown[]} args */
-export const flotilla = async (...args) => (await promisify(execFile)(BINARY, args.map(String))).stdout.trim();
+/** What the command prints. To save time, a payout or a deployment gets its finality as soon as it waits for that. @param {unknown[]} args */
+export async function flotilla(...args) {
+  const run = promisify(execFile)(BINARY, args.map(String));
+  if (/^(claim|refund|escape|recover|deploy|nominate|rotate)/.test(`${args[1]}`)) {
+    run.child.stderr?.on("data", (said) => /it is mined/.test(said) && anvil("anvil_mine", 4));
+  }
+  return (await run).stdout.trim();
+}
 
 /** How much the portal pays for a command, which it must then refuse. It asks the newest follower. @param {Hex} asset @param {unknown[]} args */
 export async function paidOnce(asset, ...args) {

@@ -30,7 +30,7 @@ export async function testOldBridge(release, version) {
   process.env.FLOTILLA_BRIDGE_CONTRACTS = build(release, version);
   await useOwnCluster("--bridge", "--chains", "2", "--chain-nodes", "2", "--slot-ms", "500", "--gateways", "1");
   const { FAUCET, connect, eventually } = await import("../support.mjs");
-  const { COIN, DIR, allDelivered, balance, bridge, config, deposit, flotilla, listToken, newKey, paidOnce, without } = await import("./network.mjs");
+  const { COIN, DEPOSIT, DIR, allDelivered, balance, bridge, config, deposit, flotilla, listToken, newKey, paidOnce, without } = await import("./network.mjs");
   const { another, answers, during } = await import("./spares.mjs");
   const { checkpoint, claim, refusesPayments, wait } = await import("./waits.mjs");
 
@@ -47,6 +47,9 @@ export async function testOldBridge(release, version) {
       for (const hash of [await withdraw(), await withdraw("--force")]) await claim(hash, user.flags);
       assert.equal(await balance(0, token, to), 200n);
       await assert.rejects(flotilla("bridge", "rotate", "--trustee", to, ...user.flags), /needs a portal of version 3/);
+      const before = await balance(0, COIN, user.address);
+      await assert.rejects(flotilla("bridge", "deposit", "--chain", 1, "--amount", 77, ...user.flags), /faults that can lose a deposit/);
+      assert.equal(await balance(0, COIN, user.address), before);
     });
 
     await t.test("to which an attester with no state agrees", async (t) => {
@@ -63,7 +66,7 @@ export async function testOldBridge(release, version) {
       await eventually(async () => (await checkpoint())[3] === withdrawals);
       let message = "";
       await without(["relayer"], async () => {
-        message = await flotilla("bridge", "deposit", "--chain", 1, "--amount", 77, ...user.flags);
+        message = await flotilla(...DEPOSIT, "--chain", 1, "--amount", 77, ...user.flags);
         await wait(1);
         await eventually(refusesPayments);
         await wait(6);

@@ -11,6 +11,7 @@ import { call } from "../contracts.mjs";
 import { FAUCET, GATEWAY, chainId, connect, eventually, rpc } from "../support.mjs";
 import { reorg } from "../tools/operator.mjs";
 import { BINARY, COIN, Token, allDelivered, anvil, balance, bridge, deposit, faultyNode, flotilla, listToken, newKey, portal, without } from "./network.mjs";
+import { claim } from "./waits.mjs";
 
 /** @import { Hex } from "viem" */
 
@@ -45,6 +46,26 @@ test("a command pays once though its revert is undone by a reorg", async (t) => 
   assert.deepEqual([await balance(1, token, user.address), await balance(1, token, friend.address)], [0n, 0n]);
   await assert.rejects(flotilla("bridge", "withdraw", "--chain", 1, "--token", token, "--amount", 600, ...user.flags), /reverted/);
   assert.equal(await rpc(1, "eth_getTransactionCount", user.address, "finalized"), "0x2");
+});
+
+test("a command reports no success that a reorg undoes", async (t) => {
+  const [user, payee] = [await fundedKey(), await newKey()];
+  const rival = await user.account.signTransaction({ to: user.address, chainId: chainId(1), nonce: 0, gas: 21_000n, maxFeePerGas: 10n ** 8n });
+  const { openSlot } = await rpc(1, "flotilla_getStatus");
+  await eventually(async () => (await rpc(1, "flotilla_getStatus")).sealedSlot >= openSlot + 2);
+  /** @type {Promise<unknown> | undefined} */
+  let reorged;
+  const gateway = await faultyNode(t, async (method, params) => {
+    if (method !== "eth_getTransactionReceipt") return undefined;
+    const receipt = await rpc(1, method, ...params);
+    if (receipt) await (reorged ??= reorg(2, rival));
+    return receipt;
+  }, gatewayAt);
+  const withdrawing = ["bridge", "withdraw", "--chain", 1, "--amount", 5, "--to", payee.address, ...user.flags];
+  await assert.rejects(flotilla(...withdrawing, "--gateway", gateway), /will never run/);
+
+  await claim(await flotilla(...withdrawing), user.flags);
+  assert.equal(await anvil("eth_getTransactionCount", user.address, "finalized"), "0x1");
 });
 
 test("a command pays once though it cannot print its outcome, and says so with any error until it has", async (t) => {

@@ -81,7 +81,7 @@ export function testUnarchived({ token, archive, exports }) {
   }
 
   test("an attester tells a restore of all that it may yet sign, though no publisher has stored that", async (t) => {
-    const [{ copy, give }, few] = [await emptyCopy("stopped"), join(DIR, "../exports")];
+    const [{ copy, place, give }, few] = [await emptyCopy("stopped"), join(DIR, "../exports")];
     await eventually(async () => (await newestSigned()) >= 3);
     for (const name of [1, 2, 3].map(padded)) cpSync(join(exports, "exports/slots", name), join(few, "exports/slots", name));
     give(1, 2, 3, 4, 5, 7);
@@ -92,6 +92,25 @@ export function testUnarchived({ token, archive, exports }) {
     give(6);
     await answers(`${url}/record`, /^\[7,/);
     assert.equal(await get(`${url}/slot`), "3");
+    await eventually(() => existsSync(place(50, archive)));
+    give(50);
+    assert.match(await get(`${url}/record`), /may yet sign them/);
+  });
+
+  test("an attester takes up an archive that has replaced a lost one, once config.toml has its id", async (t) => {
+    const { copy, give } = await emptyCopy("renewed");
+    const id = readFileSync(join(copy, "id"), "utf8").trim();
+    const name = (/** @type {string} */ id) => dirWith("renewed-dir", "archive", `file://${copy}?id=${id}`);
+    give(1, 2);
+    const url = await another(t, "steady", "--exports", `file://${exports}`, "--dir", name(id));
+    await answers(`${url}/slot`, /^2$/);
+    const other = id.replace(/.$/, (digit) => (digit === "0" ? "1" : "0"));
+    rmSync(copy, { recursive: true });
+    mkdirSync(join(copy, folderOf(archive)), { recursive: true });
+    writeFileSync(join(copy, "id"), readFileSync(join(archive, "id"), "utf8").replace(id, other));
+    give(1, 2, 3, 4);
+    name(other);
+    await answers(`${url}/slot`, /^4$/);
   });
 
   test("an attester with a follower signs only what the archive has, until a freeze is near", async (t) => {

@@ -169,7 +169,7 @@ test("two attesters that object drop a true checkpoint", async () => {
   await without(ATTESTERS.slice(3), async () => {});
 });
 
-test("a builder that cannot read Ethereum takes payments only on the lease that it has saved", async (t) => {
+test("a builder that cannot read Ethereum takes payments only on the lease that it has saved, or on three attesters' word", async (t) => {
   // The lease ends two delays and three hours after the last checkpoint that pays, and needs a new one that has waited out its delay.
   await without(["relayer"], async () => {
     // A checkpoint that the relayer had sent may still be mined.
@@ -187,7 +187,8 @@ test("a builder that cannot read Ethereum takes payments only on the lease that 
   // The standby reads the portal at its own times.
   await eventually(() => builders.every((name) => JSON.parse(readFileSync(`${DIR}/data/${name}/curfew.json`, "utf8")).until > Date.now() / 1000));
   t.after(() => writeFileSync(file, JSON.stringify(config)));
-  writeFileSync(file, JSON.stringify({ ...config, ethereum: await faultyNode(t, () => assert.fail()) }));
+  const blind = { ...config, ethereum: await faultyNode(t, () => assert.fail()) };
+  writeFileSync(file, JSON.stringify({ ...blind, attesters: config.attesters.slice(3) }));
   /** @param {(name: string) => Promise<void>} whileDown */
   async function restartBuilders(whileDown) {
     for (const name of builders) t.after(await restart(name, () => whileDown(name)));
@@ -207,7 +208,7 @@ test("a builder that cannot read Ethereum takes payments only on the lease that 
       if (method === "eth_call") return toHex(1, { size: 32 });
       return state === "old" ? { ...(await anvil(method, ...params)), timestamp: toHex(Math.floor(Date.now() / 1000) - 4 * DELAY) } : undefined;
     });
-    writeFileSync(file, JSON.stringify({ ...config, ethereum: node }));
+    writeFileSync(file, JSON.stringify({ ...config, ethereum: node, attesters: [] }));
     for (state of ["syncing", "old", "well"]) {
       await restartBuilders(async () => {});
       requests = [];
@@ -219,14 +220,18 @@ test("a builder that cannot read Ethereum takes payments only on the lease that 
     assert.ok(requests.length < 40, `${requests}`);
   });
 
-  await restartBuilders(async (name) => {
-    rmSync(`${DIR}/data/${name}/curfew.json`);
-    const saved = readFileSync(file);
-    rmSync(file);
-    await assert.rejects(flotilla("node", "--dir", DIR, "--name", name), /this network has a bridge/);
-    writeFileSync(file, saved);
+  writeFileSync(file, JSON.stringify({ ...blind, attesters: config.attesters.slice(2) }));
+  await without(["attester-4"], async () => {
+    await restartBuilders(async (name) => {
+      rmSync(`${DIR}/data/${name}/curfew.json`);
+      const saved = readFileSync(file);
+      rmSync(file);
+      await assert.rejects(flotilla("node", "--dir", DIR, "--name", name), /this network has a bridge/);
+      writeFileSync(file, saved);
+    });
+    assert.ok(await eventually(() => refusesPayments().catch(() => false)));
   });
-  assert.ok(await eventually(() => refusesPayments().catch(() => false)));
+  await eventually(() => takesPayments().catch(() => false));
 });
 
 // It comes last, since the portal freezes on the way.

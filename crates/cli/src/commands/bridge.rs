@@ -36,7 +36,13 @@ pub enum Args {
     /// Replace up to two attesters, or the trustee. Three attesters approve, and then the owner gives 14 days' notice
     Rotate(rotate::Args),
     /// Send ETH or a listed token from Ethereum to a chain, and wait until Ethereum has finalized that
-    Deposit(Transfer),
+    Deposit {
+        #[command(flatten)]
+        transfer: Transfer,
+        /// Deposit into a bridge that 0.5.0 or an earlier release deployed, though its faults can lose the money
+        #[arg(long)]
+        despite_old_contracts: bool,
+    },
     /// Send coin or a bridged token from a chain to Ethereum, where `claim` collects it
     Withdraw {
         #[command(flatten)]
@@ -135,7 +141,7 @@ pub struct Deploy {
     /// Who may list tokens, raise caps and pause
     #[arg(long, value_name = "ADDRESS")]
     owner: Address,
-    /// Who collects what contracts hold if the portal freezes. Only a local test chain needs none
+    /// Who collects what contracts hold if the portal freezes: neither the owner nor an attester. Only a local test chain needs none
     #[arg(long, value_name = "ADDRESS")]
     trustee: Option<Address>,
     /// The most ETH that withdrawals take in one day
@@ -176,7 +182,7 @@ impl Args {
             | Self::Claim { signer, .. }
             | Self::Refund { signer, .. }
             | Self::Rotate(rotate::Args { signer, .. }) => Some(signer),
-            Self::Deposit(transfer) | Self::Withdraw { transfer, .. } => Some(&transfer.asset.signer),
+            Self::Deposit { transfer, .. } | Self::Withdraw { transfer, .. } => Some(&transfer.asset.signer),
             Self::Escape { asset, .. } => Some(&asset.signer),
             Self::Recovery(args) => Some(args.signer()),
             Self::Attest(_) | Self::CheckImport(_) | Self::Relay(_) | Self::Anvil { .. } => None,
@@ -230,10 +236,10 @@ fn dispatch(args: Args) -> Result<()> {
             flotilla_bridge::relay(&deployment, &key)
         }
         Args::Rotate(args) => rotate::run(args)?,
-        Args::Deposit(transfer) => {
+        Args::Deposit { transfer, despite_old_contracts } => {
             let (deployment, key) = transfer.asset.signer.open()?;
             eprintln!("This waits until Ethereum has finalized the deposit, which takes about 15 minutes.");
-            println!("{}", deployment.deposit(&key, transfer.by(&key))?);
+            println!("{}", deployment.deposit(&key, transfer.by(&key), despite_old_contracts)?);
             eprintln!("That is its message's number. A relayer now delivers it.");
         }
         Args::Withdraw { transfer, force } => {
@@ -330,6 +336,8 @@ fn deploy(
         trustee.is_some() || is_test_chain()?,
         "give --trustee. If the portal ever freezes, only the trustee can collect what pools, vaults and smart accounts hold"
     );
+    let is_interested = trustee.is_some_and(|it| it == owner || addresses.contains(&it));
+    ensure!(!is_interested, flotilla_bridge::Error::InterestedTrustee);
     ensure!(
         delay_s >= LEAST_DELAY_S || is_test_chain()?,
         "--delay-s must be at least {LEAST_DELAY_S}, so that attesters have time to veto a false checkpoint"

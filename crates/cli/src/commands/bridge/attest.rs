@@ -20,15 +20,21 @@ use flotilla_follower::{Follower, Scope, Store};
 use flotilla_protocol::{Chain, Params, Shard, cluster::Cluster};
 use futures::{FutureExt, future::LocalBoxFuture};
 use std::{
+    env,
     net::{IpAddr, SocketAddr},
+    os::unix::process::CommandExt,
     path::PathBuf,
+    process::Command,
     sync::Arc,
+    time::Duration,
 };
 use tokio::{
     net::TcpListener,
     runtime::Handle,
     task::{block_in_place, spawn_blocking},
 };
+
+const CONFIG_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -115,6 +121,7 @@ pub async fn run(args: Args) -> Result<()> {
     let archiving = followed.map(|it| {
         Archiving::new(Horizon { archives: vec![it], runtime: Handle::current() }, shards.collect())
     });
+    let restarting = restart_for_other_archives(signer.dir.clone(), cluster.archives);
     let (gateway, params) = (config.gateway.clone(), cluster.params);
     let deployment = Deployment::new(config).keeping_messages(data_dir.join("messages"));
     let (history, running) = match (&args.exports, args.follower_port) {
@@ -133,8 +140,22 @@ pub async fn run(args: Args) -> Result<()> {
     };
     tokio::select! {
         failed = running => failed,
+        failed = restarting => failed,
         never = flotilla_gateway::serve_bounded(signatures, Attester::CONNECTIONS, attester.routes()) => match never {},
     }
+}
+
+/// A lost archive's replacement has another id, which `archive init` puts in config.toml. An attester can be killed at
+/// any time, so it takes that up by starting afresh.
+async fn restart_for_other_archives(dir: ClusterDir, archives: Vec<String>) -> Result<()> {
+    while dir.cluster().ok().is_none_or(|cluster| cluster.archives == archives) {
+        tokio::time::sleep(CONFIG_INTERVAL).await;
+    }
+    tracing::warn!("config.toml names other archives, so this attester starts again");
+    let mut arguments = env::args_os();
+    let error =
+        Command::new("/proc/self/exe").arg0(arguments.next().unwrap_or_default()).args(arguments).exec();
+    Err(error).context("cannot start again")
 }
 
 fn has_own_copy(args: &Args, cluster: &Cluster) -> Result<bool> {
