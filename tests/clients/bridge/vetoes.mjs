@@ -230,7 +230,7 @@ test("a builder that cannot read Ethereum takes payments only on the lease that 
       writeFileSync(file, saved);
     });
     assert.ok(await eventually(() => refusesPayments().catch(() => false)));
-  });
+  }, ["--ethereum", config.ethereum]);
   await eventually(() => takesPayments().catch(() => false));
 });
 
