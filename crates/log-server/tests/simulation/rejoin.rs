@@ -203,6 +203,25 @@ fn a_vouch_for_a_silent_voter_begins_a_new_branch_and_keeps_every_receipt() {
 }
 
 #[test]
+#[should_panic(expected = "N1860:")]
+fn known_n1860_a_voter_that_is_vouched_for_costs_no_more_by_its_silence_than_by_a_refusal() {
+    let [refusing, silent] = [false, true].map(|is_silent| {
+        crate::simulate(0, async |dice| {
+            let mut world = World::new(dice, 3, 0);
+            world.wait_for("a final slot", |status| status.finalized > 0).await;
+            let [dead, voters @ ..] = ["log-0", "log-1", "log-2"].map(Name::from);
+            voters.iter().chain([&dead]).for_each(|name| world.cut_power(name));
+            crate::cut(&world, |name| is_silent && *name == dead, |_| true);
+            voters.iter().for_each(|name| world.start(name));
+            let started = Instant::now();
+            world.vouch(&[&dead]).await.unwrap();
+            started.elapsed()
+        })
+    });
+    assert!(silent < refusing + Duration::from_secs(1), "N1860: it took {silent:?}, against {refusing:?}");
+}
+
+#[test]
 fn a_bare_quorum_serves_again_after_each_of_its_voters_is_stopped_and_started() {
     for_seeds(seeds(0..12), async |dice| {
         let (mut world, logs) = leave_behind(dice.clone(), dice.pick(&[3, 5])).await;
