@@ -30,7 +30,9 @@ use crate::{
 };
 use alloy_primitives::{Address, B256};
 use fjall::{Guard, Keyspace, Slice};
-use flotilla_gateway::{FinalHeader, Freshness, History, HistoryError, Listing, PaymentCache, SlotPayments};
+use flotilla_gateway::{
+    FinalHeader, Freshness, History, HistoryError, Listing, Need, PaymentCache, SlotPayments,
+};
 use flotilla_protocol::{
     Chain, ChainSet, Key, Record, RecordHash, RecordHeader, Shard, Slot, Totals, Value, codec,
     genesis::GenesisState,
@@ -133,7 +135,7 @@ impl Store {
             notes,
             databases,
             current_at: Mutex::default(),
-            payments: PaymentCache::default(),
+            payments: PaymentCache::new(dir.into()),
         };
         if stored.is_none() {
             store.databases.commit([store.scope_row()])?;
@@ -364,7 +366,7 @@ impl History for Store {
         Ok(self.addresses.range(keys).take(most).map(value).collect::<Result<_, _>>()?)
     }
 
-    fn payments(&self, slot: Slot) -> Result<Arc<SlotPayments>, HistoryError> {
-        Ok(self.payments_in(slot)?)
+    fn payments(&self, slot: Slot, need: Need) -> Result<Option<Arc<SlotPayments>>, HistoryError> {
+        self.payments_in(slot, need)
     }
 }

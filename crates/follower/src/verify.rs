@@ -65,7 +65,7 @@ impl Follower {
             shards: Vec::new(),
         });
         store.write(&FinalHeader { record: header.clone(), roots: Some(roots.collect()) }, rows)?;
-        store.keep_payments(header, payments)?;
+        store.keep_payments(header, payments);
         self.newest = header.clone();
         Ok(())
     }

@@ -2,13 +2,14 @@
 //!
 //! Its ledger holds no slots, so every read goes to the store. The slot after the newest counts as open and empty.
 
-use crate::{Error, clients::Quotas, methods::Api, mirror::Mirror, rpc, workers::Workers};
+use crate::{
+    Error, Need, SlotPayments, clients::Quotas, methods::Api, mirror::Mirror, rpc, workers::Workers,
+};
 use alloy_primitives::{Address, B256, TxHash, U256};
 use flotilla_protocol::{
-    Chain, ChainRoots, ChainSet, Key, Params, RecordHash, RecordHeader, Slot, Value,
+    Chain, ChainRoots, ChainSet, Key, Params, RecordHeader, Slot, Value,
     rpc::shard::{Sighting, Sought, StoredPart},
 };
-use flotilla_view::{SizedCache, sized_cache};
 use serde::{Deserialize, Serialize};
 use std::{convert::Infallible, ops::RangeInclusive, sync::Arc, time::Instant};
 use tokio::{net::TcpListener, sync::watch};
@@ -52,7 +53,7 @@ pub struct Candidates {
 }
 
 /// Coin or an ERC-20 token that went from one address to another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payment {
     pub chain: Chain,
     pub transaction: TxHash,
@@ -63,37 +64,6 @@ pub struct Payment {
     pub from: Address,
     pub to: Address,
     pub value: U256,
-}
-
-pub struct SlotPayments {
-    pub record: RecordHash,
-    pub parent: RecordHash,
-    /// By chain, and then in the block's order. Cursors count on that.
-    pub payments: Vec<Payment>,
-}
-
-/// The slots that watchers have asked for lately.
-pub struct PaymentCache(SizedCache<Slot, Arc<SlotPayments>>);
-
-impl Default for PaymentCache {
-    fn default() -> Self {
-        Self(sized_cache(crate::limits::CACHED_PAYMENTS_BYTES))
-    }
-}
-
-impl PaymentCache {
-    /// Callers that miss together share one `read`.
-    pub fn get_or_read<E>(
-        &self,
-        slot: Slot,
-        read: impl FnOnce() -> Result<SlotPayments, E>,
-    ) -> Result<Arc<SlotPayments>, E> {
-        let sized = |found: SlotPayments| {
-            let bytes = 2 * size_of::<SlotPayments>() + found.payments.capacity() * size_of::<Payment>();
-            (Arc::new(found), bytes)
-        };
-        Ok(self.0.get_or_insert_with(&slot, || read().map(sized))?.0)
-    }
 }
 
 /// What a [`History`] knows of itself.
@@ -128,8 +98,8 @@ pub trait History: Send + Sync + 'static {
     fn candidates(&self, _: &LogSearch) -> Result<Option<Candidates>, HistoryError> {
         Ok(None)
     }
-    /// On all its chains.
-    fn payments(&self, slot: Slot) -> Result<Arc<SlotPayments>, HistoryError>;
+    /// On all its chains, as a [`PaymentCache`](crate::PaymentCache) gives them.
+    fn payments(&self, slot: Slot, need: Need) -> Result<Option<Arc<SlotPayments>>, HistoryError>;
 }
 
 /// `newest` announces each slot once it is stored. Reads fail until slot 1 is. Returns when its sender is dropped.

@@ -28,17 +28,18 @@ mod receipt;
 mod render;
 mod rpc;
 mod send;
+mod slot_payments;
 mod upstream;
 mod workers;
 
 pub use follow::Events;
 pub use history::{
-    Candidates, FinalHeader, Freshness, History, HistoryError, Listing, LogSearch, Payment, PaymentCache,
-    SlotPayments, serve_history,
+    Candidates, FinalHeader, Freshness, History, HistoryError, Listing, LogSearch, Payment, serve_history,
 };
 pub use methods::GenesisFiles;
 pub use rpc::{readiness, serve_bounded};
 pub use send::fence_gateways;
+pub use slot_payments::{Need, Outlook, PaymentCache, SlotPayments};
 
 use flotilla_lanes::Tuning;
 use flotilla_log::LogClient;

@@ -2,7 +2,7 @@
 
 use alloy_primitives::Address;
 use flotilla_gateway::{
-    Candidates, FinalHeader, Freshness, History, HistoryError, Listing, LogSearch, SlotPayments,
+    Candidates, FinalHeader, Freshness, History, HistoryError, Listing, LogSearch, Need, SlotPayments,
     serve_history,
 };
 use flotilla_protocol::{
@@ -78,7 +78,7 @@ impl History for Empty {
         Err("no lists".into())
     }
 
-    fn payments(&self, _: Slot) -> Answer<Arc<SlotPayments>> {
+    fn payments(&self, _: Slot, _: Need) -> Answer<Option<Arc<SlotPayments>>> {
         Err("no payments".into())
     }
 }

@@ -38,6 +38,10 @@ pub enum Error {
     /// One that several searches have met.
     #[error(transparent)]
     Shared(#[from] Arc<Error>),
+    #[error("a block in the archive is malformed: {0}")]
+    Part(DecodeError),
+    #[error(transparent)]
+    Scratch(#[from] std::io::Error),
     #[error(transparent)]
     Parquet(#[from] parquet::errors::ParquetError),
 }

@@ -95,7 +95,7 @@ impl Indexer {
         }
         let read = self.index.entry(self.next).and_then(|entry| {
             let origin = entry.origin;
-            self.index.rows::<Payment>(&entry)?;
+            self.index.rows::<Payment>(&entry, |_| Ok(()))?;
             self.index.check(&entry.into_run()).map(|()| origin)
         });
         Ok(unless_lost(read)?.filter(|origin| self.follows(origin)))

@@ -4,6 +4,7 @@
 //! files, which it merges. Any number of [`Reader`]s serve that beside the archive's records. A follower finds payments
 //! and parties with the same [replay](replay_listing).
 
+mod blocks;
 mod cover;
 mod error;
 mod finder;

@@ -4,6 +4,7 @@
 
 use crate::{
     Error, Index, Result,
+    blocks::Blocks,
     run::Point,
     search::Search,
     store::{Entry, Origin},
@@ -11,16 +12,18 @@ use crate::{
 use alloy_primitives::Address;
 use flotilla_archive::{Archive, ArchiveError};
 use flotilla_gateway::{
-    Candidates, FinalHeader, Freshness, History, HistoryError, Listing, LogSearch, PaymentCache, SlotPayments,
+    Candidates, FinalHeader, Freshness, History, HistoryError, Listing, LogSearch, Need, Outlook, Payment,
+    PaymentCache, SlotPayments,
 };
 use flotilla_protocol::{
-    Chain, ChainSet, FINALITY_DEPTH, Key, Params, RecordHeader, Slot, SlotInfo, Totals, Value,
+    Chain, ChainSet, FINALITY_DEPTH, Key, Params, RecordHeader, Slot, SlotInfo, Value,
     rpc::shard::{Sighting, Sought, StoredPart},
 };
 use parking_lot::Mutex;
 use std::{
     convert::Infallible,
     ops::RangeInclusive,
+    path::PathBuf,
     sync::Arc,
     thread,
     time::{Duration, Instant, UNIX_EPOCH},
@@ -41,6 +44,7 @@ pub struct Reader {
     /// It is in doubt unless the archive had the head when it was last asked.
     freshness: Mutex<Freshness>,
     payments: PaymentCache,
+    blocks: Blocks,
 }
 
 /// Which stores have a slot.
@@ -51,10 +55,20 @@ enum Held {
 }
 
 impl Reader {
-    pub fn new(index: Index, archive: Archive) -> Self {
-        let (head, next_due, freshness, payments) = Default::default();
-        let index = Arc::new(index);
-        Self { search: Search::new(index.clone()), index, archive, head, next_due, freshness, payments }
+    /// Slots with very many payments are kept in `scratch`.
+    pub fn new(index: Index, archive: Archive, scratch: PathBuf) -> Self {
+        let (head, next_due, freshness, blocks) = Default::default();
+        let (index, payments) = (Arc::new(index), PaymentCache::new(scratch));
+        Self {
+            search: Search::new(index.clone()),
+            index,
+            archive,
+            head,
+            next_due,
+            freshness,
+            payments,
+            blocks,
+        }
     }
 
     /// Blocks until a slot that it has announced is given up.
@@ -194,7 +208,7 @@ impl Reader {
         }
     }
 
-    fn read_payments(&self, slot: Slot) -> Result<SlotPayments> {
+    fn open_payments(&self, slot: Slot) -> Result<(Outlook, impl FnOnce(&mut SlotPayments) -> Result<()>)> {
         let entry = self.index.entry(slot)?;
         match self.archived_as(&entry.origin) {
             // Old records may be moved away, or lost. One that a restore gave up would have taken the newest with it.
@@ -205,7 +219,8 @@ impl Reader {
             archived => archived?,
         };
         let Origin { record, parent, .. } = entry.origin;
-        Ok(SlotPayments { record, parent, payments: self.index.rows(&entry)? })
+        let outlook = Outlook { record, parent, most: self.index.summary::<Payment>(&entry)?.0 };
+        Ok((outlook, move |slot: &mut SlotPayments| self.index.rows(&entry, |rows| Ok(slot.push(rows)?))))
     }
 }
 
@@ -245,20 +260,16 @@ impl History for Reader {
         if slot == 0 {
             return Ok(Vec::new());
         }
-        let record = self.index.runtime.block_on(self.archive.block(slot, chain))?;
-        if record.header.hash() != self.index.entry(slot)?.origin.record {
-            return Err(Error::Unlike(self.index.number(slot)).into());
-        }
-        let (mut parts, mut before) = (Vec::new(), Totals::default());
-        for encoded in record.blocks.into_values().flatten() {
-            let part = encoded.outline()?;
-            if part.frame > *frames.end() {
-                break;
-            }
-            parts.extend(frames.contains(&part.frame).then_some(StoredPart { before, part: encoded }));
-            part.entries.iter().for_each(|entry| before += entry.totals);
-        }
-        Ok(parts)
+        let open = || {
+            let header = self.entry_and_info(slot)?.1.header;
+            let (bytes, hash) = (header.blocks[chain.index()].bytes, header.hash());
+            let read = move || match self.index.runtime.block_on(self.archive.block(slot, chain))? {
+                record if record.header.hash() == hash => Ok(record.blocks.into_values().flatten().collect()),
+                _ => Err(Error::Unlike(self.index.number(slot))),
+            };
+            Ok((bytes, read))
+        };
+        Ok(self.blocks.parts((slot, chain), frames, open)?)
     }
 
     fn value(&self, _: Chain, _: &Key, _: Slot) -> Result<Value, HistoryError> {
@@ -281,8 +292,8 @@ impl History for Reader {
         Ok(self.search.candidates(self.head()?, search)?)
     }
 
-    fn payments(&self, slot: Slot) -> Result<Arc<SlotPayments>, HistoryError> {
-        Ok(self.payments.get_or_read(slot, || self.read_payments(slot))?)
+    fn payments(&self, slot: Slot, need: Need) -> Result<Option<Arc<SlotPayments>>, HistoryError> {
+        Ok(self.payments.get_or_read((slot, need), || self.open_payments(slot))?)
     }
 }
 

@@ -17,7 +17,7 @@ use crate::{
     rows::{Rows, Sorted},
     run::{Files, Point, Run, Span},
     sorted::{self, File, Footer},
-    table::{self, Row},
+    table::{self, Row, Summary},
 };
 use alloy_primitives::B256;
 use bytes::Bytes;
@@ -57,8 +57,7 @@ pub(crate) struct Origin {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub origin: Origin,
-    /// By name, the number of rows and their hash.
-    tables: BTreeMap<String, (u64, B256)>,
+    tables: BTreeMap<String, Summary>,
     sorted: Files,
 }
 
@@ -121,10 +120,6 @@ fn file_name<R: Sorted>(span: Span, end: Point, nth: usize) -> String {
     }
 }
 
-fn summary<R: Row>(rows: &[R]) -> (u64, B256) {
-    (rows.len() as u64, codec::digest("rows", &rows))
-}
-
 impl Index {
     /// Takes the store's word for which network it has. The runtime must have threads of its own.
     pub fn open(url: &str, keys: Option<S3Keys>, runtime: Handle) -> Result<Self> {
@@ -185,19 +180,18 @@ impl Index {
         self.runtime.block_on(self.fetch_entry(slot))
     }
 
-    pub(crate) fn rows<R: Row>(
-        &self,
-        Entry { origin: Origin { slot, .. }, tables, .. }: &Entry,
-    ) -> Result<Vec<R>> {
-        let expected = *tables.get(R::TABLE).ok_or(Error::Missing(self.number(*slot)))?;
-        let rows = match expected {
-            (0, _) => Some(Vec::new()),
-            _ => table::decode(
-                &self.runtime.block_on(self.get(*slot, &file_of::<R>(*slot)))?,
-                self.params.chain_ids,
-            )?,
-        };
-        rows.filter(|rows| summary(rows) == expected).ok_or(Error::Damaged(self.number(*slot)))
+    pub(crate) fn summary<R: Row>(&self, entry: &Entry) -> Result<Summary> {
+        entry.tables.get(R::TABLE).copied().ok_or(Error::Missing(self.number(entry.origin.slot)))
+    }
+
+    /// Gives them a row group at a time. They are right only if this then succeeds.
+    pub(crate) fn rows<R: Row>(&self, entry: &Entry, each: impl FnMut(&[R]) -> Result<()>) -> Result<()> {
+        let (slot, summary) = (entry.origin.slot, self.summary::<R>(entry)?);
+        if summary.0 == 0 {
+            return Ok(());
+        }
+        let file = self.runtime.block_on(self.get(slot, &file_of::<R>(slot)))?;
+        table::decode(&file, summary, self.params.chain_ids, each)?.ok_or(Error::Damaged(self.number(slot)))
     }
 
     /// A file with no rows is written too, to replace any of a history that was given up.
@@ -214,7 +208,7 @@ impl Index {
                 self.put_table(origin, terms),
                 self.put_table(origin, parties),
             )?;
-            let tables = [(Payment::TABLE.into(), summary(payments))].into();
+            let tables = [(Payment::TABLE.into(), table::summary(payments))].into();
             let entry = Entry { origin, tables, sorted: [transactions, terms, parties].into() };
             Ok(self.folder.put(&name_in(SLOTS, slot), envelope::wrap(&entry).into()).await?)
         })

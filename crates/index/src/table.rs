@@ -3,7 +3,7 @@
 //! Every table's first column is `block_number`. Hashes, addresses and amounts are big-endian bytes. The BLAKE3 hash of
 //! the rest of such a file lies just before its footer, where other readers pass over it, so that no damage is parsed.
 
-use alloy_primitives::FixedBytes;
+use alloy_primitives::{B256, FixedBytes};
 use bytes::Bytes;
 use flotilla_protocol::{ChainIds, codec};
 use parquet::{
@@ -34,6 +34,9 @@ const HASH_BYTES: usize = 32;
 
 /// `None` is null.
 pub type Fixed<const N: usize> = Option<FixedBytes<N>>;
+
+/// The number of some rows, and their hash.
+pub type Summary = (u64, B256);
 
 pub trait Row: Serialize + Sized {
     const TABLE: &str;
@@ -239,22 +242,60 @@ pub fn encode<R: Row>(block: u64, rows: &[R], ids: ChainIds) -> Result<Vec<u8>> 
     Ok(file)
 }
 
-/// Without its hash, unless it is damaged.
-fn unsealed(file: &[u8]) -> Option<Bytes> {
-    let (start, footer) = file.split_at(footer_start(file)?);
-    let (start, hash) = start.split_last_chunk::<HASH_BYTES>()?;
-    let whole = [start, footer].concat();
-    (codec::hash_bytes(&whole) == *hash).then(|| whole.into())
+/// Gives the [digest](codec::digest) of so many rows, without holding them all.
+struct RowHasher(blake3::Hasher);
+
+impl RowHasher {
+    fn new(count: u64) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&codec::encode(&("rows", count)));
+        Self(hasher)
+    }
+
+    fn add(&mut self, rows: &[impl Row]) {
+        let add = |bytes, row| postcard::to_io(row, bytes).expect("rows serialise");
+        self.0.update(&rows.iter().fold(Vec::new(), add));
+    }
+
+    fn finish(self) -> B256 {
+        B256::new(self.0.finalize().into())
+    }
 }
 
-/// `None` if it is damaged.
-pub fn decode<R: Row>(file: &[u8], ids: ChainIds) -> Result<Option<Vec<R>>> {
-    let Some(file) = unsealed(file) else { return Ok(None) };
-    let (metadata, mut rows) = (ParquetMetaDataReader::new().parse_and_finish(&file)?, Vec::new());
+pub fn summary(rows: &[impl Row]) -> Summary {
+    let mut hasher = RowHasher::new(rows.len() as u64);
+    rows.chunks(GROUP_ROWS).for_each(|rows| hasher.add(rows));
+    (rows.len() as u64, hasher.finish())
+}
+
+/// Unless the file is damaged.
+fn footer_of(file: &[u8]) -> Option<&[u8]> {
+    let (start, footer) = file.split_at(footer_start(file)?);
+    let (start, hash) = start.split_last_chunk::<HASH_BYTES>()?;
+    (blake3::Hasher::new().update(start).update(footer).finalize() == *hash)
+        .then(|| &footer[..footer.len() - 8])
+}
+
+/// Gives `each` a row group at a time. `None` if the file is damaged, or they turn out to be other rows.
+pub fn decode<R: Row>(
+    file: &Bytes,
+    (count, hash): Summary,
+    ids: ChainIds,
+    mut each: impl FnMut(&[R]) -> crate::Result<()>,
+) -> crate::Result<Option<()>> {
+    let Some(footer) = footer_of(file) else { return Ok(None) };
+    let (metadata, mut hasher, mut left) =
+        (ParquetMetaDataReader::decode_metadata(footer)?, RowHasher::new(count), count);
     for group in metadata.row_groups() {
-        rows.extend(R::read(&mut Columns { next: 1, ..Columns::new(group, 0, file.clone()) }, ids)?);
+        if !(0..=left.min(GROUP_ROWS as u64) as i64).contains(&group.num_rows()) {
+            return Ok(None);
+        }
+        let rows = R::read(&mut Columns { next: 1, ..Columns::new(group, 0, file.clone()) }, ids)?;
+        hasher.add(&rows);
+        left -= rows.len() as u64;
+        each(&rows)?;
     }
-    Ok(Some(rows))
+    Ok((hasher.finish() == hash).then_some(()))
 }
 
 #[cfg(test)]
@@ -278,11 +319,23 @@ mod tests {
         (0..count).map(payment).collect()
     }
 
+    fn read(file: &[u8], rows: &[Payment]) -> Option<Vec<Payment>> {
+        let mut all = Vec::new();
+        let each = |rows: &[Payment]| {
+            assert!(rows.len() <= GROUP_ROWS);
+            all.extend(rows);
+            Ok(())
+        };
+        decode(&Bytes::copy_from_slice(file), summary(rows), ChainIds::TEST, each).unwrap().map(|()| all)
+    }
+
     #[test]
     fn rows_come_back_from_a_file_that_any_reader_opens() {
         for count in [0, 1, GROUP_ROWS as u32 + 5] {
             let file = encode(7, &payments(count), ChainIds::TEST).unwrap();
-            assert_eq!(decode(&file, ChainIds::TEST).unwrap(), Some(payments(count)));
+            assert_eq!(read(&file, &payments(count)), Some(payments(count)));
+            assert_eq!(read(&file, &payments(count + 1)), None);
+            assert_eq!(summary(&payments(count)).1, codec::digest("rows", &payments(count)));
             let plain = SerializedFileReader::new(Bytes::from(file)).unwrap();
             assert_eq!(plain.get_row_iter(None).unwrap().map(Result::unwrap).count(), count as usize);
         }
@@ -295,7 +348,7 @@ mod tests {
             let mut damaged = file.clone();
             damaged[place] ^= 1;
             for bytes in [&damaged[..], &file[..place]] {
-                assert_eq!(decode::<Payment>(bytes, ChainIds::TEST).unwrap(), None);
+                assert_eq!(read(bytes, &payments(4)), None);
             }
         }
     }

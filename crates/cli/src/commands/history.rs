@@ -1,7 +1,7 @@
 //! `flotilla history`: serves old reads from the index and the archive, with no state and no keys.
 
 use super::{follow, index::once_there};
-use crate::{archives, local::LOOPBACK};
+use crate::{archives, local::LOOPBACK, scratch};
 use anyhow::Result;
 use flotilla_archive::S3Keys;
 use flotilla_index::{Index, Reader};
@@ -36,7 +36,11 @@ pub async fn run(Args { archive, index, port, host }: Args) -> Result<()> {
     let open = move || once_there(|| Index::open(&index, S3Keys::from_env(), stores.handle().clone()));
     let index = spawn_blocking(open).await??;
     let (address, params) = (listener.local_addr()?, index.params.clone());
-    let reader = Arc::new(Reader::new(index, archives::open_copy(&archive, &params).await?));
+    let reader = Arc::new(Reader::new(
+        index,
+        archives::open_copy(&archive, &params).await?,
+        scratch::or_default(None),
+    ));
     let (announce, newest) = watch::channel(Arc::new(RecordHeader::genesis(&params)));
     let (follower, first) = (reader.clone(), params.first_block);
     let following = spawn_blocking(move || {

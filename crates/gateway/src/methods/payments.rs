@@ -9,15 +9,21 @@ use crate::{
     history::Payment,
     limits,
     message::Params,
-    mirror::{Claim, Source},
+    mirror::{Claim, Local, Source},
     render::Json,
+    slot_payments::{Need, SlotPayments},
 };
 use alloy_eips::BlockNumberOrTag::{self, Earliest, Finalized};
 use alloy_primitives::{Address, Bytes, TxHash, U64, U256};
-use flotilla_protocol::{Chain, RecordHeader, Slot};
+use flotilla_protocol::{Chain, ChainSet, RecordHeader, Slot};
 use futures::future::join_all;
 use page::{Cursor, Filter, Page};
 use serde::Serialize;
+use std::{
+    collections::VecDeque,
+    iter::{once, repeat},
+    sync::Arc,
+};
 use tokio::time::Instant;
 
 pub const METHOD: &str = "flotilla_getPaymentsAfter";
@@ -37,6 +43,25 @@ struct Shown {
     from: Address,
     to: Address,
     value: U256,
+}
+
+type Read = Result<Arc<SlotPayments>, RpcError>;
+
+/// The first of these slots, and as many of the next as are cheap to read.
+async fn read_from(local: &Local, chains: ChainSet, slots: impl Iterator<Item = Slot>) -> VecDeque<Read> {
+    let needs = slots.zip(once(Need::Now).chain(repeat(Need::Perhaps)));
+    let reads = needs.map(|(slot, need)| local.read(chains, move |history| history.payments(slot, need)));
+    join_all(reads).await.into_iter().map_while(Result::transpose).collect()
+}
+
+/// Gives a page the next piece of its cursor's slot.
+async fn take(local: &Local, page: &mut Page, read: Read) -> Read {
+    let (slot, chains, passed) = (read?, page.chains, page.cursor.passed);
+    let piece = match slot.clone() {
+        slot if slot.is_on_disk() => local.read(chains, move |_| Ok(slot.after(chains, passed)?)).await?,
+        slot => slot.after(chains, passed).map_err(RpcError::unavailable)?,
+    };
+    page.take(&piece).map(|()| slot)
 }
 
 impl Api {
@@ -69,21 +94,24 @@ impl Api {
 
         let (last, deadline) = (slot_of(to).min(newest), Instant::now() + limits::PAYMENTS_TIME);
         let (mut page, mut at_once) = (Page::new(filter, chains, start)?, 1);
-        'search: while page.cursor.slot <= last && !page.is_full() && Instant::now() < deadline {
-            let slots = (page.cursor.slot..=last).take(at_once as usize);
-            let reads = slots.map(|slot| local.read(chains, move |history| history.payments(slot)));
-            let mut passed = 0;
-            for read in join_all(reads).await {
-                match read.and_then(|slot| page.take(&slot).map(|()| slot.payments.len())) {
-                    Ok(_) if page.is_full() => break 'search,
-                    Ok(payments) => passed += payments,
-                    Err(error) if page.cursor == start => return Err(error),
-                    // The next page begins with the failure.
-                    Err(_) => break 'search,
-                }
+        let mut ahead = VecDeque::new();
+        while page.cursor.slot <= last && !page.is_full() && Instant::now() < deadline {
+            if ahead.is_empty() {
+                ahead = read_from(local, chains, (page.cursor.slot..=last).take(at_once as usize)).await;
+                let count: u64 = ahead.iter().flatten().map(|slot| slot.count()).sum();
+                let are_few = ahead.len() == at_once as usize && count < limits::PAYMENTS as u64;
+                at_once = if are_few { MOST_SLOTS_AT_ONCE.min(2 * at_once) } else { 1 };
             }
-            at_once = if passed < limits::PAYMENTS { MOST_SLOTS_AT_ONCE.min(2 * at_once) } else { 1 };
+            let (slot, read) = (page.cursor.slot, ahead.pop_front().expect("the first is needed"));
+            match take(local, &mut page, read).await {
+                Ok(read) if page.cursor.slot == slot => ahead.push_front(Ok(read)),
+                Ok(_) => {}
+                Err(error) if page.cursor == start => return Err(error),
+                // The next page begins with the failure.
+                Err(_) => break,
+            }
         }
+        drop(ahead);
         let Page { cursor, found, .. } = page;
         let has_ended = matches!(to, Earliest | BlockNumberOrTag::Number(_)) && cursor.slot > slot_of(to);
         // A stale node cannot tell whether there is more.

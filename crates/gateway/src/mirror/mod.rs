@@ -15,7 +15,7 @@ mod state;
 mod transactions;
 
 pub use freshness::Claim;
-pub use source::Source;
+pub use source::{Local, Source};
 pub use state::State;
 pub use transactions::{Fate, Seen};
 
@@ -104,7 +104,7 @@ impl Mirror {
 
     /// It is moved by [`Self::advance`], and follows no events.
     pub fn of_history(params: Params, history: Arc<dyn History>) -> Self {
-        Self::with(params, Position::new(None), Source::Local(source::Local(history)), 0)
+        Self::with(params, Position::new(None), Source::Local(Local(history)), 0)
     }
 
     fn with(params: Params, position: Arc<Position>, source: Source, slot_bytes: usize) -> Self {

@@ -1,10 +1,6 @@
 //! Which payments follow a cursor. There is no I/O here.
 
-use crate::{
-    error::RpcError,
-    history::{Payment, SlotPayments},
-    limits,
-};
+use crate::{error::RpcError, history::Payment, limits, slot_payments::Piece};
 use alloy_eips::BlockNumberOrTag;
 use alloy_primitives::{Address, Bytes};
 use alloy_rpc_types_eth::ValueOrArray;
@@ -44,7 +40,7 @@ enum Asset {
 pub struct Cursor {
     pub slot: Slot,
     /// How many of that slot's payments on its chains are behind it.
-    passed: u64,
+    pub passed: u64,
     /// The hash of the [last record](Self::last_read).
     link: Option<RecordHash>,
 }
@@ -104,7 +100,7 @@ impl<T: Eq + Hash> Terms<T> {
 }
 
 pub struct Page {
-    chains: ChainSet,
+    pub chains: ChainSet,
     from: Terms<Address>,
     to: Terms<Address>,
     assets: Terms<Asset>,
@@ -126,25 +122,26 @@ impl Page {
         self.found.len() == limits::PAYMENTS
     }
 
-    /// Takes what fits of the cursor's slot. A failure changes nothing.
-    pub fn take(&mut self, SlotPayments { record, parent, payments }: &SlotPayments) -> Result<(), RpcError> {
+    /// Takes what fits of the piece that follows the cursor. A failure changes nothing.
+    pub fn take(&mut self, piece: &Piece) -> Result<(), RpcError> {
         assert!(!self.is_full(), "it would not move on");
-        let Cursor { slot, passed, link } = self.cursor;
-        if link.is_some_and(|link| link != if passed == 0 { *parent } else { *record }) {
+        let Cursor { slot, mut passed, link } = self.cursor;
+        if link.is_some_and(|link| link != if passed == 0 { piece.parent } else { piece.record }) {
             return Err(RpcError::OtherHistory);
         }
-        let covered = (0..).zip(payments.iter().filter(|it| self.chains.contains(it.chain)));
-        for (place, payment) in covered.skip_while(|(place, _)| *place < passed) {
-            if self.found.len() == limits::PAYMENTS {
-                self.cursor = Cursor { slot, passed: place, link: Some(*record) };
-                return Ok(());
-            }
+        let mut payments = piece.payments().iter();
+        while !self.is_full()
+            && let Some(payment) = payments.next()
+        {
             let asset = payment.token.map_or(Asset::Coin, Asset::Token);
             if self.to.takes(payment.to) && self.from.takes(payment.from) && self.assets.takes(asset) {
                 self.found.push((slot, *payment));
             }
+            passed += 1;
         }
-        self.cursor = Cursor { slot: slot + 1, passed: 0, link: Some(*record) };
+        let (slot, passed) =
+            if piece.is_last && payments.len() == 0 { (slot + 1, 0) } else { (slot, passed) };
+        self.cursor = Cursor { slot, passed, link: Some(piece.record) };
         Ok(())
     }
 }
@@ -152,6 +149,7 @@ impl Page {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::slot_payments::{Outlook, SlotPayments};
     use alloy_primitives::U256;
     use flotilla_protocol::Chain;
     use serde_json::json;
@@ -159,7 +157,7 @@ mod tests {
     const BOTH: Scope = (RecordHash::ZERO, ChainSet::first(2));
 
     /// Half are on each chain. Every third is of a token, and each pays one of five addresses.
-    fn slot(number: u8, count: u32) -> SlotPayments {
+    fn payments(number: u8, count: u32) -> Vec<Payment> {
         let payment = |index: u32| Payment {
             chain: Chain::new(1 + u8::from(2 * index >= count)).unwrap(),
             transaction: RecordHash::repeat_byte(number),
@@ -169,8 +167,19 @@ mod tests {
             to: Address::with_last_byte((index % 5) as u8),
             value: U256::ONE,
         };
+        (0..count).map(payment).collect()
+    }
+
+    fn slot(number: u8, count: u32) -> SlotPayments {
         let [parent, record] = [number - 1, number].map(RecordHash::repeat_byte);
-        SlotPayments { record, parent, payments: (0..count).map(payment).collect() }
+        let mut slot =
+            SlotPayments::new(Outlook { record, parent, most: count.into() }, std::env::temp_dir().into());
+        slot.push(&payments(number, count)).unwrap();
+        slot
+    }
+
+    fn take(page: &mut Page, slot: &SlotPayments) -> Result<(), RpcError> {
+        page.take(&slot.after(page.chains, page.cursor.passed).unwrap())
     }
 
     fn read_all(slots: &[SlotPayments], filter: serde_json::Value, scope: Scope) -> Vec<Payment> {
@@ -179,7 +188,7 @@ mod tests {
             let (filter, cursor) = (Filter::deserialize(&filter).unwrap(), Cursor::decode(scope, &stored));
             let mut page = Page::new(filter, scope.1, cursor.unwrap()).unwrap();
             while let Some(slot) = slots.get(page.cursor.slot as usize - 1).filter(|_| !page.is_full()) {
-                page.take(slot).unwrap();
+                take(&mut page, slot).unwrap();
             }
             if page.found.is_empty() {
                 return found;
@@ -191,11 +200,10 @@ mod tests {
 
     #[test]
     fn pages_give_each_payment_once_wherever_they_end() {
-        let slots = Vec::from_iter(
-            (1..).zip([10_000, 0, 9_999, 2, 45_000, 0]).map(|(number, count)| slot(number, count)),
-        );
+        let counts = || (1..).zip([10_000, 0, 9_999, 2, 45_000, 0, 300_000]);
+        let slots = Vec::from_iter(counts().map(|(number, count)| slot(number, count)));
         let those = |is_wanted: fn(&Payment) -> bool| {
-            Vec::from_iter(slots.iter().flat_map(|slot| slot.payments.iter().copied()).filter(is_wanted))
+            Vec::from_iter(counts().flat_map(|(number, count)| payments(number, count)).filter(is_wanted))
         };
         assert_eq!(read_all(&slots, json!({}), BOTH), those(|_| true));
         let second = (BOTH.0, ChainSet::only(Chain::new(2).unwrap()));
@@ -211,10 +219,10 @@ mod tests {
     fn a_cursor_is_refused_in_another_history_or_scope() {
         for count in [1, 10_001] {
             let mut page = Page::new(Filter::default(), BOTH.1, Cursor::at(1)).unwrap();
-            page.take(&slot(1, count)).unwrap();
+            take(&mut page, &slot(1, count)).unwrap();
             assert_eq!(page.cursor.last_read(), Some(1));
             let mut next = Page::new(Filter::default(), BOTH.1, page.cursor).unwrap();
-            assert!(matches!(next.take(&slot(7, count)), Err(RpcError::OtherHistory)));
+            assert!(matches!(take(&mut next, &slot(7, count)), Err(RpcError::OtherHistory)));
             for other in [(RecordHash::repeat_byte(1), BOTH.1), (BOTH.0, ChainSet::first(1))] {
                 assert!(Cursor::decode(other, &page.cursor.encode(BOTH)).is_err());
             }
