@@ -21,6 +21,7 @@ const HURRIED_SLOTS: u64 = 8;
 
 #[derive(Clone, Copy)]
 pub enum Priority {
+    /// By this much, from the niceness with which the process started.
     Nice(i32),
     Idle,
 }
@@ -33,7 +34,12 @@ impl Priority {
         // SAFETY: these are plain system calls, and zeros are a valid `sched_param`.
         unsafe {
             match self {
-                Self::Nice(niceness) => libc::setpriority(libc::PRIO_PROCESS, 0, niceness),
+                Self::Nice(niceness) => {
+                    // No thread has been lowered before the first call.
+                    static AT_START: std::sync::OnceLock<i32> = std::sync::OnceLock::new();
+                    let at_start = AT_START.get_or_init(|| libc::getpriority(libc::PRIO_PROCESS, 0));
+                    libc::setpriority(libc::PRIO_PROCESS, 0, at_start + niceness)
+                }
                 Self::Idle => libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()),
             };
         }
@@ -102,6 +108,24 @@ impl Workers {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn niceness_is_added_once_to_what_the_process_started_with() {
+        let niceness = || {
+            let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+            stat.split(' ').nth(18).unwrap().parse::<i32>().unwrap()
+        };
+        if std::env::var_os("IS_NICED").is_none() {
+            let mut again = std::process::Command::new("nice");
+            again.arg(std::env::current_exe().unwrap()).arg("niceness_is_added").env("IS_NICED", "1");
+            return assert!(again.output().unwrap().status.success());
+        }
+        let expected = (niceness() + 5).min(19);
+        for _ in 0..2 {
+            Priority::Nice(5).adopt();
+            assert_eq!(niceness(), expected);
+        }
+    }
 
     #[test]
     fn only_large_records_of_a_node_that_keeps_up_get_idle_threads() {
