@@ -22,6 +22,8 @@ const BURST: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Use {
     Send,
+    /// A priority call, once its client's other sends have used that up.
+    Priority,
     Read,
 }
 
@@ -59,7 +61,7 @@ impl Quotas {
     /// A refusal costs nothing. Any cost is allowed while something is left, and is then owed.
     pub fn spend(&self, payer: Payer, on: Use, cost: impl FnOnce() -> u32) -> Result<(), Refusal> {
         let rate = match on {
-            Use::Send => self.config.sends_per_second,
+            Use::Send | Use::Priority => self.config.sends_per_second,
             Use::Read => self.config.reads_per_second,
         };
         rate.map_or(Ok(()), |rate| self.spend_at((payer, on), cost(), rate, Instant::now()))

@@ -55,7 +55,7 @@ use crate::{
     upstream::{Links, SETTLE_POLL, Upstream},
     workers::Workers,
 };
-use flotilla_protocol::{Chain, ChainIds, ChainSet, Overload, Refusal};
+use flotilla_protocol::{Chain, ChainIds, ChainSet, Overload, Refusal, Transaction};
 use flotilla_view::sized_cache;
 use futures::future::select_all;
 use memchr::memmem::Finder;
@@ -199,6 +199,18 @@ impl Client {
         if self.is_backlogged.load(Relaxed) { Some(slow) } else { self.spend(Use::Send, || 1).err() }
     }
 
+    /// A send is charged before it is read, since invalid bytes count too.
+    fn unless_priority(&self, refusal: Option<Refusal>, transaction: &Transaction) -> Option<Refusal> {
+        match refusal? {
+            Refusal::Overloaded { reason: Overload::Quota, .. }
+                if self.api.sender().has_priority(transaction) =>
+            {
+                self.spend(Use::Priority, || 1).err()
+            }
+            refusal => Some(refusal),
+        }
+    }
+
     pub fn is_send(call: &Call) -> bool {
         call.method.starts_with("eth_sendRawTransaction")
     }
@@ -234,7 +246,7 @@ impl Client {
                 ))
             }
             ("eth_sendRawTransactionSync", _) => {
-                match api.send_and_wait(&self.connection, chain, raw_params, self.refusal_of_sync_send()) {
+                match api.send_and_wait(self, chain, raw_params, self.refusal_of_sync_send()) {
                     Ok(reply) => reply.await.map(|(receipt, its)| {
                         *pass = Some(its);
                         receipt
@@ -243,8 +255,7 @@ impl Client {
                 }
             }
             ("eth_sendRawTransaction", _) => {
-                Box::pin(api.send(&self.connection, chain, &params()?, self.spend(Use::Send, || 1).err()))
-                    .await
+                Box::pin(api.send(self, chain, &params()?, self.spend(Use::Send, || 1).err())).await
             }
             // ethers asks these beside each send, and throws their refusal as the send's. They hold no memory to speak of.
             ("eth_chainId" | "eth_blockNumber", _) => {

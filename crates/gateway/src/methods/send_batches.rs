@@ -178,16 +178,19 @@ impl<'a> SendBatches<'a> {
                 shed.push(Shed { request, asked: wishes.asked(sent, read_at, fence), refusal });
                 continue;
             }
-            let terms = Terms { refusal, expires_at_ms: wishes.expires_at_ms };
+            let terms = |transaction: &_| Terms {
+                refusal: client.unless_priority(refusal, transaction),
+                expires_at_ms: wishes.expires_at_ms,
+            };
             match api
                 .decode(client.chain, hash, raw)
-                .map(|it| (wishes.asked((it.home, hash), read_at, fence), it))
+                .map(|it| (wishes.asked((it.home, hash), read_at, fence), terms(&it), it))
             {
                 Err(error) => self.answered.push_back(request.answer(api, Err(error))),
-                Ok((asked, transaction)) if api.sender().has_likely_executed(&hash) => {
+                Ok((asked, terms, transaction)) if api.sender().has_likely_executed(&hash) => {
                     self.hand_on(request, asked, api.find_or_send(connection, transaction, terms));
                 }
-                Ok((asked, transaction)) => {
+                Ok((asked, terms, transaction)) => {
                     sends.reserve(hashes.len() - sends.len());
                     sends.push((transaction, terms, Waiter::InBatch(self.inbox.clone(), self.numbered)));
                     requests.reserve(hashes.len() - requests.len());

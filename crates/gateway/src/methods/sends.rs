@@ -105,7 +105,7 @@ impl Api {
     /// The future does not hold the transaction, since thousands of them wait at once.
     pub(super) fn send_and_wait<'a>(
         &'a self,
-        connection: &'a Connection,
+        client @ Client { connection, .. }: &'a Client,
         url: Option<Chain>,
         params: Option<&str>,
         refusal: Option<Refusal>,
@@ -114,6 +114,7 @@ impl Api {
         let transaction = self.decode(url, keccak256(&raw), raw)?;
         let asked =
             wishes.asked((transaction.home, transaction.hash), Instant::now(), self.mirror.fence.level());
+        let refusal = client.unless_priority(refusal, &transaction);
         let terms = Terms { refusal, expires_at_ms: wishes.expires_at_ms };
         let entry = match self.sender().has_likely_executed(&asked.hash) {
             true => Box::pin(self.find_or_send(connection, transaction, terms)).left_future(),
@@ -319,7 +320,7 @@ impl Api {
     /// Answers with the hash.
     pub(super) async fn send(
         &self,
-        connection: &Connection,
+        client @ Client { connection, .. }: &Client,
         url: Option<Chain>,
         params: &Params<'_>,
         refusal: Option<Refusal>,
@@ -330,6 +331,7 @@ impl Api {
         let (home, hash, wait) = (transaction.home, transaction.hash, limits::SEND_TIMEOUT);
         let judge =
             |failure| self.judge(connection, Method::Plain, home, hash, failure).map_ok(|(_, origin)| origin);
+        let refusal = client.unless_priority(refusal, &transaction);
         let origin = self.commit_if_new(connection, transaction, refusal).or_else(judge);
         let origin = timeout(wait, origin)
             .await

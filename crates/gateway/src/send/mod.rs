@@ -224,6 +224,10 @@ impl Sender {
         self.answering.clone()
     }
 
+    pub fn has_priority(&self, transaction: &Transaction) -> bool {
+        Marks::of(transaction).call.is_some_and(|call| self.pending().priorities.cover(&call))
+    }
+
     fn check_service(&self, hash: TxHash) -> Result<(), RpcError> {
         if !self.is_ready() || self.is_draining() {
             Err(RpcError::NotReady(hash))
