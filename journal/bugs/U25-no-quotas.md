@@ -7,3 +7,5 @@
 **Test.** `plan_writes_a_cluster_and_mistakes_name_the_file_and_key`.
 
 **Limits.** Networks that exist are not asked.
+
+**Followers and history servers** had no quotas at all. They now take the same flags, and a real network's need the same choice off loopback. The tests are `a_real_network_is_served_off_loopback_only_after_a_choice`, and one in `known-operators.test.mjs`. An attester's follower port still has none.

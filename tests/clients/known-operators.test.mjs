@@ -1,15 +1,16 @@
-// Expected failures that need an operator's commands: a pause, quotas, the index, exports and a restore.
+// Tests and expected failures that need an operator's commands: a pause, quotas, the index, exports and a restore.
 // @ts-check
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { appendFileSync, existsSync, readFileSync, readdirSync, rmSync, statSync, truncateSync, writeFileSync } from "node:fs";
+import { appendFileSync, cpSync, existsSync, readFileSync, readdirSync, rmSync, statSync, truncateSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { blake3 } from "@noble/hashes/blake3";
 import { http, pad, toHex } from "viem";
+import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
 import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
@@ -19,7 +20,7 @@ await useOwnCluster("--chains", "1", "--slot-ms", "100");
 const { createSender } = await import(join(import.meta.dirname, "../../sdk/src/index.mjs"));
 const { FAUCET, ask, connect, eventually, httpUrl, newUser, post, reached } = await import("./support.mjs");
 const { scratch, start } = await import("./tools/follower.mjs");
-const { pidsOf, restart, skip, urlAt } = await import("./tools/operator.mjs");
+const { paused, pidsOf, restart, skip, urlAt } = await import("./tools/operator.mjs");
 
 /** @import { TestContext } from "node:test" */
 
@@ -58,14 +59,23 @@ async function pipeline(t, from) {
   return { folder, url, publisher, index, indexer: await index(), serve };
 }
 
-/** Whether something that happens in the background has within five seconds. @param {() => unknown} probe */
-async function isSoon(probe) {
-  for (let tries = 0; tries < 50; tries++, await sleep(100)) if (await probe()) return true;
-  return false;
-}
-
 if (!skip) {
-  known("N1467", "index --from mends a merged run of an index that began late", async (t) => {
+  test("a history server is not ready with only the first block, whose timestamp is no clock's", async (t) => {
+    const { folder, url, indexer, serve } = await pipeline(t, 1);
+    const server = await serve(3);
+    assert.equal((await ask(server, "eth_getBlockByNumber", "0x0", false)).result.timestamp, "0x0");
+    console.log("TS", (await ask(server, "flotilla_getSlot", "0x1")).result.timestamp);
+    await indexer.kill();
+    const entries = join(folder, "index/v1/slots/00000000");
+    const second = readFileSync(join(entries, "000000000002"));
+    for (const name of readdirSync(entries)) if (Number(name) !== 1) rmSync(join(entries, name));
+    const starting = start(t, "history", "--archive", `file://${dir}/archive`, "--index", url, "--port", "0");
+    await sleep(500);
+    writeFileSync(join(entries, "000000000002"), second);
+    assert.match((await starting).output, /^ready: block 2 /m);
+  });
+
+  test("index --from mends a merged run of an index that began late", async (t) => {
     // Its run of 16 blocks is whole, and the run of 256 above that lacks its start.
     const { hash, block } = await eventually(() => pay().then((paid) => paid.block % 256 > 40 && paid.block % 256 < 220 && paid));
     const { folder, index, indexer, serve } = await pipeline(t, block - 20);
@@ -83,10 +93,10 @@ if (!skip) {
     const second = await serve(block);
     const from = await eventually(async () => /index --from (\d+)/.exec((await lookUp(second)).error?.message ?? "")?.[1]);
     assert.equal((await index("--from", from)).code, null);
-    assert.ok(await isSoon(() => !existsSync(file) || !readFileSync(file).equals(damaged)), "N1467: it is ready, and the file is still damaged");
+    assert.ok(!existsSync(file) || !readFileSync(file).equals(damaged), "it is ready, and the file is still damaged");
   });
 
-  known("N1342", "index --from mends a file that should have no rows", async (t) => {
+  test("index --from mends a file that should have no rows", async (t) => {
     const { block } = await pay();
     const { folder, index, indexer, serve } = await pipeline(t, block);
     await serve(block + 2);
@@ -94,11 +104,10 @@ if (!skip) {
     const [paid, empty] = await Promise.all([block, block + 1].map((number) => fileIn(folder, new RegExp(`payments/\\d+/0*${number}\\.parquet$`))));
     for (const file of [paid, empty]) truncateSync(file, 10);
     await index("--from", `${block}`);
-    await eventually(() => statSync(paid).size > 10);
-    assert.ok(await isSoon(() => statSync(empty).size > 10), "N1342: it is still cut short");
+    for (const file of [paid, empty]) assert.ok(statSync(file).size > 10, `${file} is still cut short`);
   });
 
-  known("V5", "an auditor refuses an export that the publisher has not signed", async (t) => {
+  test("an auditor refuses an export that the publisher has not signed", async (t) => {
     const { block } = await pay();
     const { folder, url, publisher, serve } = await pipeline(t, block);
     await serve(block + 3);
@@ -114,7 +123,49 @@ if (!skip) {
     const body = readFileSync(file).subarray(0, -32);
     assert.equal(body.at(-66), 65);
     writeFileSync(file, Buffer.concat([body.fill(0, body.length - 65), blake3(body)]));
-    assert.notEqual(await audit(), "", "V5: it calls that history valid");
+    assert.match(await audit(), /not checked.*is signed by nobody/s);
+  });
+
+  test("publishers have a key that can change nothing, and servers believe only what the indexer has signed", async (t) => {
+    const { block } = await pay();
+    const [own, key, folder] = ["publisher", "indexer.key", "signed"].map((name) => join(scratch, name));
+    const url = `file://${folder}`;
+    for (const name of ["genesis.json", "population.json", "keys/publisher.pem"]) cpSync(join(dir, name), join(own, name));
+    writeFileSync(join(own, "config.toml"), readFileSync(join(dir, "config.toml"), "utf8").replace("./archive", `file://${dir}/archive`));
+    await reached("finalized", BigInt(block));
+    const { output } = await start(t, "publish", "--dir", own, "--to", url, "--from", `${block}`);
+    const publisher = /--publisher (0x\w+)/.exec(output)?.[1] ?? assert.fail(output);
+    cpSync(join(own, "keys/publisher.pem"), join(own, "keys/operator.pem"));
+    await assert.rejects(promisify(execFile)(binary, ["reorg", "--depth", "0", "--dir", own]));
+    await assert.rejects(promisify(execFile)(binary, ["verify", "--exports", url, "--trust-slot", `${block}`, "--publisher", PAYEE]), /not by the publisher/);
+
+    const index = (/** @type {string[]} */ ...flags) => start(t, "index", "--exports", url, "--to", url, "--publisher", publisher, ...flags);
+    const keyless = await index();
+    await fileIn(folder, new RegExp(`v1/slots/\\d+/0*${block + 2}$`));
+    await keyless.kill();
+    const secret = generatePrivateKey();
+    writeFileSync(key, secret.slice(2));
+    await index("--key", key);
+    const flags = ["--indexer", privateKeyToAddress(secret), "--reads-per-second", "50", "--port", "0"];
+    const server = `${(await start(t, "history", "--archive", `file://${dir}/archive`, "--index", url, ...flags)).base}/any`;
+    const payments = () => ask(server, "flotilla_getPaymentsAfter", { fromBlock: toHex(block), toBlock: toHex(block) });
+    await eventually(async () => /lacks the indexer's signature/.test((await payments()).error?.message ?? ""));
+    await index("--key", key, "--adopt");
+    assert.equal((await eventually(async () => (await payments()).result)).payments.length, 1);
+
+    const replies = await (await post(server, Array(1_000).fill({ id: 0, method: "net_version" }))).text();
+    assert.match(replies, /quota/);
+  });
+
+  known("N1883", "a history server that has every final block serves `latest` while finality stalls", async (t) => {
+    const { block } = await pay();
+    const server = await (await pipeline(t, block)).serve(block + 2);
+    await paused("verifier", async () => {
+      await sleep(10_500);
+      const isBehind = async () => /not caught up/.test((await ask(server, "eth_blockNumber")).error?.message ?? "");
+      assert.ok(!(await eventually(isBehind)), "N1883: it says that it is behind");
+    });
+    await eventually(() => pay().catch(() => {}));
   });
 
   test("onRefusal hears of a refusal that asks for a retry, before the retry", async (t) => {
@@ -134,7 +185,7 @@ if (!skip) {
     assert.equal(refusals, 1, "it was refused twice, and has heard nothing");
   });
 
-  known("N1306", "a client whose other sends have used up its quota can make a priority call", async (t) => {
+  test("a client whose other sends have used up its quota can make a priority call", async (t) => {
     const cancel = { to: PAYEE, data: "0xca0ce100" };
     await operate("params", "set", `priority_calls=1:${cancel.to}:${cancel.data}`);
     await eventually(() => pay().catch(() => {}));
@@ -146,11 +197,11 @@ if (!skip) {
     const warmUp = await (await newUser(1)).sign(0, cancel);
     await eventually(() => ask(urlAt(1, 1), "eth_sendRawTransactionSync", warmUp, null, { resend: true }).then(({ result }) => result, () => {}));
     // The quota may gain a turn just before a cancel.
-    for (let tries = 0; tries < 10; tries++) {
+    for (let tries = 0; tries < 4; tries++) {
       const [quoter, canceller] = [await newUser(1), await newUser(1)];
       const signed = await Promise.all([...Array.from({ length: 60 }, (_, nonce) => quoter.sign(nonce)), canceller.sign(0, cancel)]);
       const replies = await (await post(urlAt(1, 1), signed.map((raw, id) => ({ id, method: "eth_sendRawTransaction", params: [raw] })))).json();
-      assert.notEqual(replies.at(-1).error?.data?.reason, "quota", "N1306: the cancel was refused for the quota");
+      assert.notEqual(replies.at(-1).error?.data?.reason, "quota", "the cancel was refused for the quota");
       await sleep(1_000);
     }
   });

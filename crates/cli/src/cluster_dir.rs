@@ -6,7 +6,7 @@
 //! | `targets.json` | the nodes' metrics ports, for Prometheus |
 //! | `genesis.json` | the accounts of slot 0 |
 //! | `population.json` | the generated users and cold state of slot 0, if there are any |
-//! | `keys/` | each node's identity, the operator's, and the authority that signed them |
+//! | `keys/` | each node's identity, the operator's, the publishers', and the authority that signed them |
 //! | `revoked.json` | the keys that `revoke` has shut out, if any |
 //! | `reissued.json` | those of the revocations after which a new key was asked for |
 //! | `data/<node>/` | what the node stores |
@@ -23,7 +23,7 @@ use crate::{
 use alloy_primitives::B256;
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_load::Population;
-use flotilla_net::{Authority, Caller, Identity, Network, OPERATOR, Revocations};
+use flotilla_net::{Authority, Caller, Identity, Network, OPERATOR, PUBLISHER, Revocations};
 use flotilla_protocol::{
     ChainSet, MAX_CHAINS,
     cluster::{CONFIG_VERSION, Cluster},
@@ -189,7 +189,7 @@ impl ClusterDir {
         files::write_json(&self.genesis_file(), genesis)?;
         files::write_json(&self.population_file(), &population)?;
         cluster.params.genesis = Some(self.genesis_hash()?);
-        self.save(&cluster)
+        self.save(&cluster, true)
     }
 
     fn genesis_hash(&self) -> Result<B256> {
@@ -215,11 +215,18 @@ impl ClusterDir {
         Ok(())
     }
 
-    /// Writes the config, and keys for those that have none and are not [shut out](Self::is_shut_out).
-    pub fn save(&self, cluster: &Cluster) -> Result<()> {
+    /// Writes the config, and keys for those that have none and are not [shut out](Self::is_shut_out). Publishers get one
+    /// only if asked, since that changes who signs exports.
+    pub fn save(&self, cluster: &Cluster, with_publisher: bool) -> Result<()> {
         cluster.validate()?;
         let mut holders = Vec::new();
-        for holder in cluster.nodes.iter().map(Caller::node).chain([Caller::operator()]) {
+        for holder in cluster
+            .nodes
+            .iter()
+            .map(Caller::node)
+            .chain([Caller::operator()])
+            .chain(with_publisher.then(Caller::publisher))
+        {
             if self.holds_key_of(&holder.name) || !self.is_shut_out(&holder.name)? {
                 holders.push(holder);
             } else {
@@ -228,25 +235,31 @@ impl ClusterDir {
         }
         flotilla_net::write_keys_after(&self.keys(), holders, &read_revocations(&self.revocations_file())?)?;
         self.save_config(cluster)?;
-        self.name_publisher()
+        if with_publisher { self.name_publisher(PUBLISHER) } else { Ok(()) }
     }
 
-    pub fn publisher_key(&self) -> Result<flotilla_bridge::Key> {
-        Ok(flotilla_bridge::Key::derived(Identity::load(&self.keys(), OPERATOR)?.derive("publisher").into()))
+    /// Whose key publishers use. A network that 0.6.0 or earlier planned has none of theirs, until it is given one.
+    pub fn publishing_as(&self) -> Result<&'static str> {
+        if self.holds_key_of(PUBLISHER) || !self.holds_key_of(OPERATOR) {
+            return Ok(PUBLISHER);
+        }
+        let address = self.signing_key(OPERATOR)?.address();
+        Ok(if self.cluster()?.publisher.is_none_or(|named| named == address) { OPERATOR } else { PUBLISHER })
     }
 
-    /// Keeps `publisher` in a bridge's config in step with the operator's key.
-    pub fn name_publisher(&self) -> Result<()> {
+    pub fn signing_key(&self, holder: &str) -> Result<flotilla_bridge::Key> {
+        Ok(flotilla_bridge::Key::derived(Identity::load(&self.keys(), holder)?.derive("publisher").into()))
+    }
+
+    /// Names the key that this holder signs exports with as the config's `publisher`.
+    pub fn name_publisher(&self, holder: &str) -> Result<()> {
         let cluster = self.cluster()?;
         let is_named = cluster.publisher.is_some();
-        if !(cluster.bridge || is_named) || !self.holds_key_of(OPERATOR) {
-            return Ok(());
-        }
-        let publisher = Some(self.publisher_key()?.address());
+        let publisher = Some(self.signing_key(holder)?.address());
         if is_named && publisher != cluster.publisher {
             eprintln!(
-                "config.toml has a new `publisher`. Copy it to each attester and restart that, since it still believes \
-                 the old operator's key."
+                "config.toml has a new `publisher`. Restart publishers with it and their new key. Attesters, \
+                 auditors and indexers believe the old one until they are given it too."
             );
         }
         self.update_config(&Cluster { publisher, ..cluster })

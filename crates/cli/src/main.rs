@@ -27,9 +27,11 @@ mod operator;
 mod origin;
 mod own_clock;
 mod pauses;
+mod quotas;
 mod revocations_file;
 mod roster_file;
 mod scratch;
+mod signers;
 mod startup;
 mod well_known;
 

@@ -6,6 +6,7 @@
 
 pub mod envelope;
 mod feed;
+mod gaps;
 mod horizon;
 mod lineage;
 mod owner;
@@ -37,6 +38,11 @@ pub enum Error {
     OtherNetwork(String),
     #[error("{0} is damaged or misplaced. Delete it and restart a publisher, which writes it again")]
     Damaged(String),
+    #[error(
+        "{0} is signed by {1}, and not by the publisher, so it may be forged. Delete it and restart a publisher. If that \
+         was the publisher's earlier key, add it to --publisher"
+    )]
+    Unsigned(String, String),
     #[error("{0} is whole, but in a format that this release cannot read: {1}")]
     Format(String, DecodeError),
     #[error("the export of slot {0} is missing, though later ones are there. A publisher fills such a gap")]

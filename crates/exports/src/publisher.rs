@@ -5,7 +5,7 @@
 //! Neither loop runs until the store is [known to be of the log's history](crate::lineage).
 
 use crate::{
-    Error, Exports, Past, Result, in_thread,
+    Error, Exports, Past, Result, gaps, in_thread,
     lineage::{self, Shelf},
     owner::{Claim, Owner},
 };
@@ -196,22 +196,20 @@ impl Publisher {
     }
 
     async fn fill_gaps(&self, anchor @ (newest, _): Anchor) -> Result<()> {
-        loop {
+        let missing = async || {
             // In this order, whatever another publisher has deleted is before the first.
             let (stored, first) = (self.exports.slots().await?, self.exports.first().await?);
             let missing = Vec::from_iter((first..=newest).filter(|slot| !stored.contains(slot)));
             self.hold(missing.first().map_or(newest, |first| first - 1)).await;
-            match self.store_kept(anchor, missing.iter().copied()).await {
-                Ok(()) => {
-                    self.hold(newest).await;
-                    return Ok(());
-                }
-                Err((slot, Error::Fetch(error))) if is_lost(&error, newest - slot) => {
-                    self.rebuild(anchor, &missing[missing.partition_point(|other| *other < slot)..]).await?;
-                }
-                Err((_, error)) => return Err(error),
-            }
-        }
+            Ok(missing)
+        };
+        let store = async |slots: Vec<Slot>| match self.store_kept(anchor, slots.into_iter()).await {
+            Err((slot, Error::Fetch(error))) if is_lost(&error, newest - slot) => Ok(Some(slot)),
+            stored => stored.map(|()| None).map_err(|(_, error)| error),
+        };
+        gaps::fill(missing, store, async |slots: Vec<Slot>| self.rebuild(anchor, &slots).await).await?;
+        self.hold(newest).await;
+        Ok(())
     }
 
     /// Has `archive prune` keep what would rebuild the exports after this slot, should the publishers stop.

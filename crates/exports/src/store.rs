@@ -14,8 +14,9 @@ use crate::{
     owner::{Claim, Owner},
 };
 use alloy_primitives::{Address, B256, Signature};
+use backon::{ConstantBuilder, Retryable};
 use bytes::Bytes;
-use flotilla_archive::{Folder, S3Keys};
+use flotilla_archive::{ArchiveError, Folder, S3Keys};
 use flotilla_protocol::{
     Chain, MAX_CHAINS, Params, Record, Slot,
     codec::{self, DecodeError},
@@ -25,6 +26,7 @@ use flotilla_verifier::{Export, RootPair, Trusted};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 const PARAMS: &str = "exports/params.json";
@@ -34,6 +36,8 @@ const OWNER: &str = "exports/owner.json";
 const SLOTS: &str = "exports/slots";
 const GIVEN_UP: &str = "exports/given-up";
 const FIRST: &str = "exports/first";
+/// Publishers write each name together, and R2 and GCS take one write a second to it.
+const SAME_NAME_PAUSE: Duration = Duration::from_millis(1_100);
 
 type Stored = (BTreeMap<Chain, RootPair>, Record, BTreeMap<Chain, Vec<Bytes>>, Bytes);
 
@@ -43,6 +47,8 @@ pub struct Exports {
     folder: Arc<Folder>,
     pub params: Params,
     sign: Option<Arc<dyn Fn(B256) -> Signature + Send + Sync>>,
+    /// With none, it gives whatever is whole.
+    publishers: Vec<Address>,
 }
 
 pub struct Published {
@@ -77,7 +83,7 @@ pub async fn params_in(folder: &Folder, name: &str) -> Result<Option<Params>> {
 impl Exports {
     /// Those of a network that the caller knows. It contacts nothing.
     pub fn of(url: &str, keys: Option<S3Keys>, params: Params) -> Result<Self> {
-        Ok(Self { folder: Folder::open(url, keys)?.into(), params, sign: None })
+        Ok(Self { folder: Folder::open(url, keys)?.into(), params, sign: None, publishers: Vec::new() })
     }
 
     /// Takes the store's word for which network it has.
@@ -85,12 +91,17 @@ impl Exports {
         let folder = Folder::open(url, keys)?;
         let params =
             params_in(&folder, PARAMS).await?.ok_or_else(|| Error::NoExports(folder.name().into()))?;
-        Ok(Self { folder: folder.into(), params, sign: None })
+        Ok(Self { folder: folder.into(), params, sign: None, publishers: Vec::new() })
     }
 
     /// Signs what it stores.
     pub fn signing(self, sign: impl Fn(B256) -> Signature + Send + Sync + 'static) -> Self {
         Self { sign: Some(Arc::new(sign)), ..self }
+    }
+
+    /// Gives no export that none of these has signed.
+    pub fn believing(self, publishers: Vec<Address>) -> Self {
+        Self { publishers, ..self }
     }
 
     /// Whether a publisher has begun here. Fails if it was another network's.
@@ -144,6 +155,12 @@ impl Exports {
             Some(Ok((roots, record, witnesses, signature))) if record.header.slot() == slot => {
                 let signature = Signature::from_raw(&signature).ok();
                 let publisher = signature.and_then(|it| recover_signer(&it, finality_digest(&record)));
+                if !self.publishers.is_empty() && !publisher.is_some_and(|it| self.publishers.contains(&it)) {
+                    return Err(Error::Unsigned(
+                        name,
+                        publisher.map_or("nobody".into(), |it| it.to_string()),
+                    ));
+                }
                 let trusted = Trusted::new(&record, self.params.clone(), roots);
                 Ok(Some(Published { export: Export { trusted, record, witnesses }, publisher }))
             }
@@ -165,7 +182,10 @@ impl Exports {
         signature: Bytes,
     ) -> Result<()> {
         let stored: Stored = (trusted.roots, record, witnesses, signature);
-        Ok(self.folder.put(name, in_thread(move || envelope::wrap(&stored)).await?.into()).await?)
+        let bytes = Bytes::from(in_thread(move || envelope::wrap(&stored)).await?);
+        let put = || self.folder.put(name, bytes.clone());
+        let tries = ConstantBuilder::new().with_delay(SAME_NAME_PAUSE).with_max_times(2);
+        Ok(put.retry(tries).sleep(tokio::time::sleep).when(ArchiveError::may_pass).await?)
     }
 
     /// Frees its slot's name. It may be the last copy of a record that was once final, so its bytes stay, unsigned.

@@ -109,9 +109,10 @@ pub async fn serve_history(
     history: Arc<dyn History>,
     mut newest: watch::Receiver<Arc<RecordHeader>>,
     threads: usize,
+    quotas: flotilla_protocol::Quotas,
 ) -> Result<(), Error> {
     let (mirror, workers) = (Arc::new(Mirror::of_history(params, history)), Workers::start(threads));
-    let quotas = Quotas::new(Default::default());
+    let quotas = Quotas::new(quotas);
     let api = Arc::new(Api::new(mirror.clone(), None, workers.map_err(Error::Threads)?, None, quotas));
     let follow = async {
         while newest.changed().await.is_ok() {

@@ -90,7 +90,7 @@ fn a_search_reads_only_its_candidates_and_a_long_one_needs_an_index() {
     let url = format!("http://{}/chain/1", listener.local_addr().unwrap());
     let (announce, newest) = watch::channel(header(0));
     announce.send_replace(header(NEWEST));
-    runtime.spawn(serve_history(listener, Params::default(), history.clone(), newest, 1));
+    runtime.spawn(serve_history(listener, Params::default(), history.clone(), newest, 1, Default::default()));
     let ask = |method: &str, params: serde_json::Value| -> serde_json::Value {
         let request = json!({"jsonrpc": "2.0", "id": 1, "method": method, "params": params});
         let reply = ureq::post(&url).content_type("application/json").send(request.to_string());

@@ -19,6 +19,11 @@ pub enum Error {
     Missing(u64),
     #[error("the index of block {0} is damaged. `flotilla index --from {0}` writes it again")]
     Damaged(u64),
+    #[error(
+        "the index of block {0} lacks the indexer's signature. `flotilla index --from {0}` writes it again. If it is from \
+         an earlier release or key, use `flotilla index --adopt`"
+    )]
+    Unsigned(u64),
     #[error("the index of block {0} is whole, but in a format that this release cannot read: {1}")]
     Format(u64, DecodeError),
     #[error("the index and the archive have different records or roots for block {0}")]
@@ -49,7 +54,10 @@ pub enum Error {
 impl Error {
     /// Whether writing the index again would end it.
     pub(crate) fn is_loss(&self) -> bool {
-        matches!(self, Self::Missing(_) | Self::Damaged(_) | Self::Store(ArchiveError::BadSector(_)))
+        matches!(
+            self,
+            Self::Missing(_) | Self::Damaged(_) | Self::Unsigned(_) | Self::Store(ArchiveError::BadSector(_))
+        )
     }
 }
 

@@ -1,6 +1,6 @@
 //! Indexes every export in turn. All that it knows is in the index, and any write may be repeated, so any number may run.
 //!
-//! It needs no genesis, and believes the exports. A [reader](crate::Reader) holds each slot to the archive.
+//! It needs no genesis, and believes the exports that a publisher has signed. A [reader](crate::Reader) holds each slot to the archive.
 
 use crate::{
     Error, Index, Replayed, Result,
@@ -15,7 +15,13 @@ use flotilla_gateway::Payment;
 use flotilla_protocol::Slot;
 use flotilla_verifier::{Export, Witnessed};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc, thread, time::Duration};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    sync::{Arc, mpsc::RecvError},
+    thread,
+    time::Duration,
+};
 use tokio::sync::watch;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -47,19 +53,22 @@ impl Indexer {
         Ok(())
     }
 
-    /// Blocks until an export that it needs is gone for good, or needs a newer release. `reached` hears each slot.
-    pub fn run(mut self, mut reached: impl FnMut(Slot)) -> Result<Infallible> {
-        let (indexed, head) = watch::channel(0);
-        Merger::new(self.index.clone()).spawn(head, self.from);
+    /// Blocks until an export that it needs is gone for good, or needs a newer release. `ready` hears the newest slot once
+    /// the `awaited` one is indexed, and all that was to be mended is.
+    pub fn run(mut self, awaited: Slot, ready: impl FnOnce(Slot) + Send + 'static) -> Result<Infallible> {
+        let (indexed, mut head) = watch::channel(0);
+        let (mended, runtime) =
+            (Merger::new(self.index.clone()).spawn(head.clone(), self.from), self.index.runtime.clone());
+        thread::spawn(move || {
+            let Err(RecvError) = mended.recv();
+            let reached = runtime.block_on(head.wait_for(|slot| *slot >= awaited.max(1))).map(|slot| *slot);
+            reached.map(ready)
+        });
         loop {
             match self.step() {
-                Ok(()) => {
-                    // The runs that an older slot would need may have been merged and deleted.
-                    if self.next > self.found {
-                        indexed.send_replace(self.next - 1);
-                    }
-                    reached(self.next - 1);
-                }
+                // The runs that an older slot would need may have been merged and deleted.
+                Ok(()) if self.next > self.found => _ = indexed.send_replace(self.next - 1),
+                Ok(()) => {}
                 Err(error @ (Error::Exports(_) | Error::Format(..))) => return Err(error),
                 Err(error) => {
                     tracing::warn!(%error, "cannot index");
@@ -96,6 +105,7 @@ impl Indexer {
         let read = self.index.entry(self.next).and_then(|entry| {
             let origin = entry.origin;
             self.index.rows::<Payment>(&entry, |_| Ok(()))?;
+            self.index.mend_empty_files(&entry)?;
             self.index.check(&entry.into_run()).map(|()| origin)
         });
         Ok(unless_lost(read)?.filter(|origin| self.follows(origin)))

@@ -18,6 +18,7 @@ mod rows;
 mod run;
 mod scan;
 mod search;
+mod signature;
 mod sorted;
 mod store;
 mod table;

@@ -15,7 +15,8 @@ use parking_lot::Mutex;
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, binary_heap::PeekMut},
-    sync::Arc,
+    convert::Infallible,
+    sync::{Arc, mpsc},
     thread,
     time::Duration,
 };
@@ -56,29 +57,36 @@ impl Merger {
     }
 
     /// Keeps up with `head` until its sender is dropped. Each level has a thread, since a long run takes hours.
-    /// At first it reads all of the runs that end at `doubted` or later, and mends them.
-    pub fn spawn(self, head: watch::Receiver<Slot>, doubted: Option<Slot>) {
-        let merger = Arc::new(self);
+    /// At first it reads all of the runs that end at `doubted` or later, and mends them. The channel closes after that.
+    pub fn spawn(self, head: watch::Receiver<Slot>, doubted: Option<Slot>) -> mpsc::Receiver<Infallible> {
+        let (merger, (mending, mended)) = (Arc::new(self), mpsc::channel());
         for level in 1..=TOP_LEVEL {
-            let (merger, head) = (merger.clone(), head.clone());
-            thread::spawn(move || merger.follow(level, head, doubted));
+            let (merger, head, doubt) =
+                (merger.clone(), head.clone(), doubted.map(|from| (from, mending.clone())));
+            thread::spawn(move || merger.follow(level, head, doubt));
         }
+        mended
     }
 
-    fn follow(&self, level: u8, mut head: watch::Receiver<Slot>, mut doubted: Option<Slot>) {
+    fn follow(
+        &self,
+        level: u8,
+        mut head: watch::Receiver<Slot>,
+        mut doubt: Option<(Slot, mpsc::Sender<Infallible>)>,
+    ) {
         let mut done = None;
         while self.index.runtime.block_on(head.changed()).is_ok() {
             let head = *head.borrow_and_update();
             let newest = Span::newest(level, head).last();
-            if newest == done {
+            if newest == done && doubt.is_none() {
                 continue;
             }
-            match self.merge_level(level, head, doubted) {
-                Ok(()) => (done, doubted) = (newest, None),
+            match self.merge_level(level, head, doubt.as_ref().map(|(from, _)| *from)) {
+                Ok(()) => (done, doubt) = (newest, None),
                 // Only `index --from` mends a slot, and that merges what it held up.
                 Err(error) if error.is_loss() => {
                     tracing::warn!(level, %error, "some blocks stay unmerged");
-                    (done, doubted) = (newest, None);
+                    (done, doubt) = (newest, None);
                 }
                 Err(error) => tracing::warn!(level, %error, "cannot merge"),
             }
@@ -87,14 +95,14 @@ impl Merger {
 
     /// Makes the runs of one level that a search from `head` uses.
     pub fn merge_level(&self, level: u8, head: Slot, doubted: Option<Slot>) -> Result<()> {
-        self.runs(Span::newest(level, head), |span| doubted.is_some_and(|from| from <= span.last)).map(drop)
+        self.runs(Span::newest(level, head), doubted).map(drop)
     }
 
     /// A lost slot holds up only the runs that have it.
-    fn runs(&self, spans: impl Iterator<Item = Span>, is_doubted: impl Fn(Span) -> bool) -> Result<Vec<Run>> {
+    fn runs(&self, spans: impl Iterator<Item = Span>, doubted: Option<Slot>) -> Result<Vec<Run>> {
         let (mut runs, mut loss) = (Vec::new(), None);
         for span in spans {
-            match self.run(span, is_doubted(span)) {
+            match self.run(span, doubted) {
                 Err(error) if error.is_loss() => loss = Some(error),
                 run => runs.push(run?),
             }
@@ -106,8 +114,9 @@ impl Merger {
         self.index.runtime.block_on(self.index.merged(span, end))
     }
 
-    /// Makes it unless it is there. One that is doubted must also be whole.
-    fn run(&self, span: Span, is_doubted: bool) -> Result<Run> {
+    /// Makes it unless it is there. One that ends at `doubted` or later must also be whole.
+    fn run(&self, span: Span, doubted: Option<Slot>) -> Result<Run> {
+        let is_doubted = doubted.is_some_and(|from| from <= span.last);
         let last = self.index.entry(span.last)?.into_run();
         if span.level == 0 {
             return if is_doubted { self.index.check(&last).map(|()| last) } else { Ok(last) };
@@ -119,14 +128,15 @@ impl Merger {
         if let Some(run) = whole()? {
             return Ok(run);
         }
-        let attempt = |doubts_children| {
-            let children = self.runs(span.children(), |_| doubts_children)?;
+        let attempt = |doubted| {
+            let children = self.runs(span.children(), doubted)?;
             let _turn = self.turns[usize::from(span.level)].lock();
             Ok::<_, Error>(whole()?.map_or_else(|| self.merge(span, &children), Ok))
         };
-        let run = match attempt(false)? {
+        // If it cannot be made, searches read its children instead.
+        let run = match attempt(doubted)? {
             // Either a child is damaged, or another merger has finished this run long ago and deleted them.
-            Err(error) if error.is_loss() => whole()?.map_or_else(|| attempt(true)?, Ok)?,
+            Err(error) if error.is_loss() => whole()?.map_or_else(|| attempt(Some(0))?, Ok)?,
             run => run?,
         };
         // Servers may still be reading this one's children, but have had a whole span in which to leave the last one's.

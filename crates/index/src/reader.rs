@@ -164,14 +164,19 @@ impl Reader {
     }
 
     fn newest_in_both(&self) -> Result<Slot> {
+        let mut unsigned = None;
         for slot in (1..=self.index.newest()?.unwrap_or(0)).rev() {
             match self.held(slot) {
                 Ok(Held::Both(_)) => return Ok(slot),
+                Err(error @ Error::Unsigned(_)) if unsigned.is_none() => {
+                    tracing::warn!(%error, "looking for an older block");
+                    unsigned = Some(error);
+                }
                 Err(error) if !error.is_loss() && !matches!(error, Error::Unlike(_)) => return Err(error),
                 _ => {}
             }
         }
-        Err(Error::NothingShared)
+        Err(unsigned.unwrap_or(Error::NothingShared))
     }
 
     fn archived(&self, slot: Slot) -> Result<SlotInfo, ArchiveError> {

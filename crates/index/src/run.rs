@@ -3,7 +3,7 @@
 //! A run is named by the [`Point`] at which it ends, and says at which it starts. So hashes lead back from a server's
 //! newest record through every run that it uses, and one of a history that was given up is never taken for its own.
 
-use crate::{rows::Sorted, sorted::File};
+use crate::{rows::Sorted, signature::Manifest, sorted::File};
 use alloy_primitives::B256;
 use flotilla_protocol::Slot;
 use serde::{Deserialize, Serialize};
@@ -68,6 +68,14 @@ impl Span {
 
     pub fn previous(self) -> Option<Self> {
         Some(Self { last: self.first() - 1, ..self }).filter(|span| span.last > 0)
+    }
+}
+
+impl Manifest for Run {
+    const KIND: &str = "index run";
+
+    fn files(&mut self) -> &mut Files {
+        &mut self.files
     }
 }
 

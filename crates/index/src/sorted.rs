@@ -48,6 +48,9 @@ pub struct File {
     pub rows: B256,
     /// Where its seal and footer are, unless one did.
     pub tail: Range<u64>,
+    /// The hash of those bytes. It is stored in [the signature](crate::signature).
+    #[serde(skip)]
+    pub tail_hash: Option<B256>,
 }
 
 /// It is stored in an [envelope], and followed by that one's length.
@@ -180,7 +183,8 @@ pub fn encode<R: Sorted>(rows: &[R], params: &Params) -> Result<(Vec<u8>, Option
     let footer = Footer::decode::<R>(&file, hash, params)?.expect("it was just sealed");
     let groups = footer.groups.len() as u32;
     let bounds = footer.groups.into_iter().map(|group| group.bounds).reduce(Bounds::joined);
-    Ok((file, bounds.map(|bounds| File { bounds, groups, rows: hash, tail })))
+    let tail_hash = Some(codec::hash_bytes(&file[tail.start as usize..]));
+    Ok((file, bounds.map(|bounds| File { bounds, groups, rows: hash, tail, tail_hash })))
 }
 
 fn properties(schema: &SchemaDescriptor) -> WriterPropertiesBuilder {
@@ -242,6 +246,33 @@ impl Footer {
         };
         let groups = metadata.row_groups().iter().enumerate().map(group).collect::<Option<_>>();
         Ok(Some(Self { groups: groups.ok_or_else(|| malformed("a row group is not described"))?, metadata }))
+    }
+
+    /// Whether its file has just the rows with this hash, and no statistics or filter hides one. Anyone can make a seal.
+    pub fn shows<R: Sorted>(&self, file: &Bytes, hash: B256, params: &Params) -> Result<bool> {
+        let mut all = Vec::new();
+        for (nth, Group { bounds, columns, filter }) in self.groups.iter().enumerate() {
+            let Some((columns, bits)) = columns.cut(0, file).zip(filter.cut(0, file)) else {
+                return Ok(false);
+            };
+            let Some((rows, filter)) =
+                self.rows::<R>(nth, columns, params)?.zip(Filter::decode(filter, &bits)?)
+            else {
+                return Ok(false);
+            };
+            let is_shown = |Spot { slot, chain, key, detail }| {
+                bounds.slots.contains(&slot)
+                    && bounds.chains.contains(&chain)
+                    && bounds.keys.contains(&key)
+                    && bounds.details.contains(&detail)
+                    && filter.may_have::<R>(&key)
+            };
+            if !rows.iter().map(R::spot).all(is_shown) {
+                return Ok(false);
+            }
+            all.extend(rows);
+        }
+        Ok(codec::digest(R::TABLE, &all) == hash)
     }
 
     /// About how much memory it takes.

@@ -8,27 +8,32 @@
 //! | `merged/<level>/<last slot>-<point>.<table>.<number>.parquet` | some rows of a merged [`Run`] |
 //! | `merged/<level>/<last slot>-<point>.run` | its manifest, in an envelope. It is written after those |
 //!
+//! Entries and manifests have an indexer's [signature].
+//!
 //! An entry names its tables, so more can be added, and a slot that lacks one is never taken for empty. It commits to
 //! rows and not to a file's bytes, so indexers of two releases agree. Another format would have a folder of its own.
+
+mod adopt;
 
 use crate::{
     Error, Result,
     error::unless_lost,
-    rows::{Rows, Sorted},
+    rows::{Party, Rows, Sorted, Term, Transaction},
     run::{Files, Point, Run, Span},
+    signature::{self, Manifest, Sign},
     sorted::{self, File, Footer},
     table::{self, Row, Summary},
 };
-use alloy_primitives::B256;
+use alloy_primitives::{Address, B256, Signature};
 use bytes::Bytes;
 use flotilla_archive::{Folder, S3Keys};
 use flotilla_exports::{envelope, params_in};
 use flotilla_gateway::Payment;
-use flotilla_protocol::{Params, RecordHash, RecordHeader, Slot, SlotInfo, codec};
+use flotilla_protocol::{Params, RecordHash, RecordHeader, Slot, SlotInfo, codec, recover_signer};
 use flotilla_verifier::Export;
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, ops::Range};
 use tokio::runtime::Handle;
 
@@ -42,6 +47,9 @@ pub struct Index {
     folder: Folder,
     pub params: Params,
     pub(crate) runtime: Handle,
+    /// With none, it believes whatever is whole.
+    signer: Option<Address>,
+    sign: Option<Box<Sign>>,
 }
 
 /// What a slot's rows follow from. A record's hash does not cover the roots.
@@ -54,7 +62,7 @@ pub(crate) struct Origin {
     pub roots: [B256; 2],
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Entry {
     pub origin: Origin,
     tables: BTreeMap<String, Summary>,
@@ -86,6 +94,14 @@ impl Origin {
 
     pub fn end(&self) -> Point {
         codec::digest("point", &(self.record, self.roots[1]))
+    }
+}
+
+impl Manifest for Entry {
+    const KIND: &str = "index entry";
+
+    fn files(&mut self) -> &mut Files {
+        &mut self.sorted
     }
 }
 
@@ -125,7 +141,13 @@ impl Index {
     pub fn open(url: &str, keys: Option<S3Keys>, runtime: Handle) -> Result<Self> {
         let folder = Folder::open(url, keys)?;
         let params = runtime.block_on(params_in(&folder, PARAMS))?;
-        Ok(Self { params: params.ok_or_else(|| Error::NoIndex(folder.name().into()))?, folder, runtime })
+        Ok(Self {
+            params: params.ok_or_else(|| Error::NoIndex(folder.name().into()))?,
+            folder,
+            runtime,
+            signer: None,
+            sign: None,
+        })
     }
 
     /// Opens this network's, or begins one.
@@ -140,7 +162,22 @@ impl Index {
             }
             Err(error) => return Err(error.into()),
         }
-        Ok(Self { folder, params, runtime })
+        Ok(Self { folder, params, runtime, signer: None, sign: None })
+    }
+
+    /// Takes whatever this key has not signed for lost.
+    pub fn signed_by(self, signer: Option<Address>) -> Self {
+        Self { signer, ..self }
+    }
+
+    /// The same, and signs what it stores.
+    pub fn signing(self, sign: impl Fn(B256) -> Signature + Send + Sync + 'static) -> Self {
+        let signer = recover_signer(&sign(B256::ZERO), B256::ZERO).expect("its own signature is valid");
+        Self { signer: Some(signer), sign: Some(Box::new(sign)), ..self }
+    }
+
+    fn network(&self) -> RecordHash {
+        RecordHeader::genesis(&self.params).hash()
     }
 
     pub(crate) fn number(&self, slot: Slot) -> u64 {
@@ -165,14 +202,31 @@ impl Index {
         self.folder.find(name).await?.ok_or(Error::Missing(self.number(slot)))
     }
 
-    async fn enveloped<T: DeserializeOwned>(&self, slot: Slot, name: &str) -> Result<T> {
+    /// With its signer. The slot is for errors.
+    async fn manifest<M: Manifest>(&self, slot: Slot, name: &str) -> Result<(M, Option<Address>)> {
         let value =
             envelope::unwrap(&self.get(slot, name).await?).ok_or(Error::Damaged(self.number(slot)))?;
-        value.map_err(|cause| Error::Format(self.number(slot), cause))
+        let mut manifest = value.map_err(|cause| Error::Format(self.number(slot), cause))?;
+        let signer = signature::remove(&mut manifest, self.network());
+        Ok((manifest, signer))
+    }
+
+    async fn believed<M: Manifest>(&self, slot: Slot, name: &str) -> Result<M> {
+        let (manifest, signer) = self.manifest(slot, name).await?;
+        (self.signer.is_none() || signer == self.signer)
+            .then_some(manifest)
+            .ok_or(Error::Unsigned(self.number(slot)))
+    }
+
+    async fn put_manifest(&self, name: &str, mut manifest: impl Manifest) -> Result<()> {
+        if let Some(sign) = &self.sign {
+            signature::add(&mut manifest, self.network(), sign);
+        }
+        Ok(self.folder.put(name, envelope::wrap(&manifest).into()).await?)
     }
 
     pub(crate) async fn fetch_entry(&self, slot: Slot) -> Result<Entry> {
-        let entry: Entry = self.enveloped(slot, &name_in(SLOTS, slot)).await?;
+        let entry: Entry = self.believed(slot, &name_in(SLOTS, slot)).await?;
         (entry.origin.slot == slot).then_some(entry).ok_or(Error::Damaged(self.number(slot)))
     }
 
@@ -210,8 +264,32 @@ impl Index {
             )?;
             let tables = [(Payment::TABLE.into(), table::summary(payments))].into();
             let entry = Entry { origin, tables, sorted: [transactions, terms, parties].into() };
-            Ok(self.folder.put(&name_in(SLOTS, slot), envelope::wrap(&entry).into()).await?)
+            self.put_manifest(&name_in(SLOTS, slot), entry).await
         })
+    }
+
+    /// No server reads a file that has no rows, but a query of all slots does.
+    pub(crate) fn mend_empty_files(&self, entry: &Entry) -> Result<()> {
+        fn empty<R: Sorted>(index: &Index, run: &Run) -> Result<Option<(String, Vec<u8>)>> {
+            let file = index.files::<R>(run)?.is_empty().then(|| sorted::encode::<R>(&[], &index.params));
+            Ok(file.transpose()?.map(|(bytes, _)| (file_name::<R>(run.span, run.end, 0), bytes)))
+        }
+        let (slot, run) = (entry.origin.slot, entry.clone().into_run());
+        let payments = (self.summary::<Payment>(entry)?.0 == 0)
+            .then(|| table::encode::<Payment>(self.number(slot), &[], self.params.chain_ids));
+        let files = [
+            payments.transpose()?.map(|bytes| (file_of::<Payment>(slot), bytes)),
+            empty::<Transaction>(self, &run)?,
+            empty::<Term>(self, &run)?,
+            empty::<Party>(self, &run)?,
+        ];
+        for (name, bytes) in files.into_iter().flatten() {
+            if unless_lost(self.runtime.block_on(self.get(slot, &name)))?.is_none_or(|stored| stored != bytes)
+            {
+                self.runtime.block_on(self.folder.put(&name, bytes.into()))?;
+            }
+        }
+        Ok(())
     }
 
     async fn put_table<R: Sorted>(&self, origin: Origin, mut rows: Vec<R>) -> Result<(String, Vec<File>)> {
@@ -234,13 +312,13 @@ impl Index {
 
     /// `None` unless its manifest is there and whole.
     pub(crate) async fn merged(&self, span: Span, end: Point) -> Result<Option<Run>> {
-        let run = unless_lost(self.enveloped::<Run>(span.last, &merged_name(span, end, "run")).await)?;
+        let run = unless_lost(self.believed::<Run>(span.last, &merged_name(span, end, "run")).await)?;
         Ok(run.filter(|run| (run.span, run.end) == (span, end)))
     }
 
     pub(crate) fn put_merged(&self, run: &Run) -> Result<()> {
         let name = merged_name(run.span, run.end, "run");
-        Ok(self.runtime.block_on(self.folder.put(&name, envelope::wrap(run).into()))?)
+        self.runtime.block_on(self.put_manifest(&name, run.clone()))
     }
 
     /// All shorter merged runs of these slots, of any history, whole or not. Their manifests go first.
@@ -281,14 +359,20 @@ impl Index {
     }
 
     pub(crate) async fn footer<R: Sorted>(&self, run: &Run, nth: usize) -> Result<Footer> {
-        let File { rows, tail, .. } = &self.files::<R>(run)?[nth];
-        if let Some(footer) =
-            Footer::decode::<R>(&self.read::<R>(run, nth, tail.clone()).await?, *rows, &self.params)?
+        let File { rows, tail, tail_hash, .. } = &self.files::<R>(run)?[nth];
+        let tail = self.read::<R>(run, nth, tail.clone()).await?;
+        if (self.signer.is_none() || *tail_hash == Some(codec::hash_bytes(&tail)))
+            && let Some(footer) = Footer::decode::<R>(&tail, *rows, &self.params)?
         {
             return Ok(footer);
         }
         // An indexer of another release may have written the file last.
         let whole = self.get(run.span.last, &file_name::<R>(run.span, run.end, nth)).await?;
-        Footer::decode::<R>(&whole, *rows, &self.params)?.ok_or_else(|| self.damaged(run))
+        match Footer::decode::<R>(&whole, *rows, &self.params) {
+            Ok(Some(footer)) if matches!(footer.shows::<R>(&whole, *rows, &self.params), Ok(true)) => {
+                Ok(footer)
+            }
+            _ => Err(self.damaged(run)),
+        }
     }
 }

@@ -144,7 +144,7 @@ pub(crate) fn add_routes(router: Router, node: &Node) -> Router {
     };
     router
         .route_operator(drain)
-        .route_if(|caller| !caller.is_operator(), swap_hints)
+        .route_if(|caller| caller.role.is_some(), swap_hints)
         .route_role(Role::Log, move |_, IsAmong(revocations)| {
             ready(identity.as_ref().is_some_and(|own| own.is_among(&revocations)))
         })

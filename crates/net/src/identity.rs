@@ -1,6 +1,6 @@
 //! Keys and certificates.
 //!
-//! One authority signs a certificate for each node and one for the operator. Its first subject name is
+//! One authority signs a certificate for each node, one for the operator and one for publishers. Its first subject name is
 //! `<name>.<role>.flotilla`, so a node learns a caller's role even if its own config does not list the caller.
 //! A key that replaces a revoked one also has the name `<number>.generation.flotilla`, and a key from an
 //! authority with a tag has `<tag>.authority.flotilla`.
@@ -32,6 +32,8 @@ use std::{
 
 /// The name of the identity that operator commands use.
 pub const OPERATOR: &str = "operator";
+/// That of publishers, which may read what is final, and change nothing.
+pub const PUBLISHER: &str = "publisher";
 const AUTHORITY: &str = "authority";
 const GENERATION_SUFFIX: &str = ".generation.flotilla";
 const TAG_SUFFIX: &str = ".authority.flotilla";
@@ -63,7 +65,7 @@ fn invalid(cause: impl ToString) -> KeyError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Caller {
     pub name: Arc<str>,
-    /// `None` for the operator.
+    /// `None` for the operator and publishers.
     pub role: Option<Role>,
 }
 
@@ -76,12 +78,25 @@ impl Caller {
         Self { name: OPERATOR.into(), role: None }
     }
 
+    pub fn publisher() -> Self {
+        Self { name: PUBLISHER.into(), role: None }
+    }
+
+    /// The operator or publishers.
+    pub fn of_no_node(name: &str) -> Option<Self> {
+        [Self::operator(), Self::publisher()].into_iter().find(|caller| *caller.name == *name)
+    }
+
     pub fn is_operator(&self) -> bool {
-        self.role.is_none()
+        self.role.is_none() && *self.name == *OPERATOR
+    }
+
+    pub fn is_publisher(&self) -> bool {
+        self.role.is_none() && !self.is_operator()
     }
 
     fn subject(&self) -> String {
-        let role = self.role.map_or(OPERATOR.into(), |role| role.to_string());
+        let role = self.role.map_or(self.name.to_string(), |role| role.to_string());
         format!("{}.{role}.flotilla", self.name)
     }
 
@@ -96,7 +111,7 @@ impl Caller {
         let generation = extra(GENERATION_SUFFIX).map_or(Ok(0), str::parse).ok()?;
         let (name, role) = subject.strip_suffix(".flotilla")?.rsplit_once('.')?;
         let role = match role {
-            OPERATOR => None,
+            OPERATOR | PUBLISHER if role == name => None,
             _ => Some(ROLES.into_iter().find(|known| known.to_string() == role)?),
         };
         Some((

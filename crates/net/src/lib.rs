@@ -36,7 +36,9 @@ pub use client::host_calls_on;
 pub use clock::{WallClock, boot_id};
 pub use handshake::{ClusterVersion, Mismatch, VERSIONS};
 pub use health::Ready;
-pub use identity::{Authority, Caller, Identity, KeyError, OPERATOR, write_keys, write_keys_after};
+pub use identity::{
+    Authority, Caller, Identity, KeyError, OPERATOR, PUBLISHER, write_keys, write_keys_after,
+};
 pub use losses::{Losses, Packets};
 pub use network::{CallError, Channel, Network, Peer, Transport};
 pub use node::{Node, ProcessId};

@@ -30,7 +30,7 @@ pub struct Cluster {
     /// Genesis has a bridge, so a builder needs `bridge.json`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub bridge: bool,
-    /// Who signs exports. It follows from the operator's key.
+    /// Who signs exports. It follows from the publishers' key, or on an older network from the operator's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub publisher: Option<alloy_primitives::Address>,
     #[serde(default, skip_serializing_if = "crate::Quotas::is_empty")]

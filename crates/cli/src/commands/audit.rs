@@ -4,8 +4,9 @@ use super::verify::{report, verdict};
 use crate::{
     cluster_dir::{ClusterDir, genesis_hash},
     export_rpc::recorded_slot,
-    files, imported, node_lock, scratch,
+    files, imported, node_lock, scratch, signers,
 };
+use alloy_primitives::Address;
 use anyhow::{Context, Result, anyhow, ensure};
 use flotilla_archive::S3Keys;
 use flotilla_exports::{Exports, Feed, GenesisFiles, Tip, Wrong, genesis_roots};
@@ -25,6 +26,9 @@ pub struct Args {
     /// Verify every slot that `flotilla publish` has stored at this s3:// or file:// URL, from genesis on
     #[arg(long, value_name = "URL")]
     pub exports: Option<String>,
+    /// Believe only exports that one of these has signed, or `publisher` in DIR/config.toml. Only a test network may have neither
+    #[arg(long, value_name = "ADDRESS,…", value_delimiter = ',')]
+    publisher: Vec<Address>,
     /// Go on with each new slot. Wait for one that is missing, damaged or out of reach
     #[arg(long)]
     follow: bool,
@@ -52,7 +56,9 @@ pub async fn run(url: String, args: Args) -> Result<()> {
         Some(dir) => Exports::of(&url, S3Keys::from_env(), dir.cluster()?.params),
         None => Exports::open(&url, S3Keys::from_env()).await,
     };
-    let exports = exports.context("not checked")?;
+    let configured = dir.as_ref().map(ClusterDir::cluster).transpose()?.and_then(|cluster| cluster.publisher);
+    let publishers = Vec::from_iter(args.publisher.iter().copied().chain(configured));
+    let exports = signers::believing(exports.context("not checked")?, publishers).context("not checked")?;
     // A mistyped URL would pass for a network with no new slot.
     ensure!(
         args.follow || exports.has_begun().await.context("not checked")?,

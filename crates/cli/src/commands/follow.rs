@@ -1,9 +1,12 @@
 //! `flotilla follow`: a node with no keys that verifies every final record, keeps all history and serves reads.
 
-use crate::export_rpc::{FinalRecords, Gateway};
+use crate::{
+    export_rpc::{FinalRecords, Gateway},
+    quotas::ReadQuota,
+};
 use anyhow::{Context, Result, ensure};
 use flotilla_follower::{Follower, Scope, Store};
-use flotilla_protocol::{Chain, ChainSet, Params, RecordHeader};
+use flotilla_protocol::{Chain, ChainSet, Params, Quotas, RecordHeader};
 use std::{
     net::{IpAddr, SocketAddr},
     path::PathBuf,
@@ -31,6 +34,8 @@ pub struct Args {
     /// Where `flotilla import` put the state of chains that were imported. Only the first start reads it
     #[arg(long, value_name = "URL")]
     state: Option<String>,
+    #[command(flatten)]
+    quota: ReadQuota,
 }
 
 fn open(Args { gateway, dir, chains, .. }: &Args) -> Result<Store> {
@@ -52,9 +57,10 @@ pub async fn run(args: Args) -> Result<()> {
     super::node::start_logging();
     let listener = listen(SocketAddr::new(args.host, args.port)).await?;
     let (store, gateway) = (Arc::new(open(&args)?), Gateway::new(args.gateway));
+    let quotas = args.quota.at(args.host, &store.scope.params)?;
     let follower =
         Follower::resume(store.clone(), || gateway.genesis(store.scope.chains, args.state.as_deref()))?;
-    serve(listener, store, follower, gateway).await
+    serve(listener, store, follower, gateway, quotas).await
 }
 
 pub async fn listen(address: SocketAddr) -> Result<TcpListener> {
@@ -68,6 +74,7 @@ pub async fn serve(
     store: Arc<Store>,
     follower: Follower,
     gateway: Gateway,
+    quotas: Quotas,
 ) -> Result<()> {
     let (address, params) = (listener.local_addr()?, store.scope.params.clone());
     let (announce, newest) = watch::channel(Arc::new(RecordHeader::genesis(&params)));
@@ -90,6 +97,7 @@ pub async fn serve(
         store,
         newest,
         rayon::current_num_threads().div_ceil(2),
+        quotas,
     )
     .await?;
     match following.await?? {}

@@ -1,12 +1,14 @@
 //! `flotilla index`: stores what only a replay of each export shows.
 
 use super::import::create_destination;
-use crate::export_rpc::recorded_slot;
+use crate::{bridged::read_hex, export_rpc::recorded_slot, signers};
+use alloy_primitives::Address;
 use anyhow::Result;
 use flotilla_archive::{ArchiveError, S3Keys};
+use flotilla_bridge::Key;
 use flotilla_exports::Exports;
 use flotilla_index::{Error, Index, Indexer};
-use std::{thread, time::Duration};
+use std::{path::PathBuf, sync::Arc, thread, time::Duration};
 use tokio::{runtime::Handle, task::spawn_blocking};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -22,6 +24,15 @@ pub struct Args {
     /// Write whatever is missing or damaged from this block on [default: go on from the newest, or the first export]
     #[arg(long, value_name = "N")]
     from: Option<u64>,
+    /// Believe only exports that one of these has signed. `flotilla publish` logs it. Only a test network may leave it out
+    #[arg(long, value_name = "ADDRESS,…", value_delimiter = ',')]
+    publisher: Vec<Address>,
+    /// Sign the index with the 32 bytes of hex in this file. Give all indexers the same. Only a test network may leave it out
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// First sign all that the index holds, unchecked. Use it once, for an index of an earlier release or key
+    #[arg(long, requires = "key")]
+    adopt: bool,
 }
 
 /// Waits while a store is out of reach, or its writer has yet to begin.
@@ -43,26 +54,31 @@ pub fn once_there<T>(attempt: impl Fn() -> Result<T, Error>) -> Result<T, Error>
     }
 }
 
-pub async fn run(Args { exports, to, from }: Args) -> Result<()> {
+pub async fn run(Args { exports, to, from, publisher, key, adopt }: Args) -> Result<()> {
     super::node::start_logging();
+    let key = key.map(|path| read_hex::<Key>(&path).map(Arc::new)).transpose()?;
+    key.iter().for_each(|key| tracing::info!("signing as --indexer {}", key.address()));
     create_destination(&to)?;
     let index = move || {
         let runtime = Handle::current();
         let exports = once_there(|| Ok(runtime.block_on(Exports::open(&exports, S3Keys::from_env()))?))?;
-        let params = &exports.params;
+        let exports = signers::believing(exports, publisher)?;
+        let (params, first) = (&exports.params, exports.params.first_block);
+        signers::require(key.is_some(), params, "--key FILE, which `openssl rand -hex 32 > FILE` makes")?;
         let from = from.map(|number| recorded_slot(params, number)).transpose()?;
-        let mut awaited =
-            Some(once_there(|| Ok(runtime.block_on(exports.slots())?))?.pop_last().unwrap_or(0));
+        let awaited = once_there(|| Ok(runtime.block_on(exports.slots())?))?.pop_last().unwrap_or(0);
         let indexer = once_there(|| {
-            let index = Index::create(&to, S3Keys::from_env(), params.clone(), runtime.clone())?;
+            let mut index = Index::create(&to, S3Keys::from_env(), params.clone(), runtime.clone())?;
+            if let Some(key) = key.clone() {
+                index = index.signing(move |digest| key.sign(digest));
+            }
+            if adopt {
+                let signed = index.adopt()?;
+                tracing::info!(signed, "the index is adopted, so leave out --adopt from now on");
+            }
             Indexer::new(index, exports.clone(), from)
         })?;
-        let reached = |slot| {
-            if awaited.take_if(|awaited| *awaited <= slot).is_some() {
-                println!("ready: block {} is indexed", params.first_block.number(slot));
-            }
-        };
-        match indexer.run(reached)? {}
+        match indexer.run(awaited, move |slot| println!("ready: block {} is indexed", first.number(slot)))? {}
     };
     spawn_blocking(index).await?
 }

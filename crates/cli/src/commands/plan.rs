@@ -7,7 +7,7 @@ use crate::{
     origin::Origin,
 };
 use anyhow::{Result, ensure};
-use flotilla_net::OPERATOR;
+use flotilla_net::{Caller, OPERATOR, PUBLISHER};
 use flotilla_protocol::{
     Quotas,
     cluster::{Cluster, NodeSpec, Role},
@@ -33,7 +33,7 @@ pub struct Args {
     /// Add the listed machines to the cluster in DIR, or an --archive if it has fewer than two. With neither, make the keys that DIR lacks, except for revoked nodes
     #[arg(long, conflicts_with_all = ["port", "Origin", "Sharding", "QuotaChoice"])]
     add: bool,
-    /// With --add alone: make this node's missing key, or the operator's, even though it was revoked
+    /// With --add alone: make this node's missing key, or that of "operator" or "publisher", even though it was revoked
     #[arg(long, value_name = "NAME", requires = "add", conflicts_with_all = ["machines", "archive"])]
     key: Vec<String>,
     /// This many gateways follow whole frames and serve reads. The rest only send, and pass reads on to them
@@ -145,7 +145,10 @@ pub async fn run(
 
 fn make_missing_keys(dir: &ClusterDir, cluster: &Cluster, revoked: &[String]) -> Result<()> {
     for name in revoked {
-        ensure!(name == OPERATOR || cluster.node(name).is_some(), "the config has no node named {name:?}");
+        ensure!(
+            Caller::of_no_node(name).is_some() || cluster.node(name).is_some(),
+            "the config has no node named {name:?}"
+        );
         ensure!(!dir.holds_key_of(name), "keys/{name}.pem exists; `flotilla revoke --reissue` replaces it");
     }
     dir.write_targets(cluster)?;
@@ -156,7 +159,10 @@ fn make_missing_keys(dir: &ClusterDir, cluster: &Cluster, revoked: &[String]) ->
         return Ok(());
     }
     revoked.iter().try_for_each(|name| dir.let_in(name))?;
-    dir.save(cluster)
+    // The config's publisher may follow from an operator's key that is about to be replaced.
+    let is_orphaned = cluster.publisher.is_some()
+        && !(dir.holds_key_of(OPERATOR) || dir.holds_key_of(PUBLISHER) || dir.is_shut_out(OPERATOR)?);
+    dir.save(cluster, is_orphaned || revoked.iter().any(|name| name == PUBLISHER))
 }
 
 pub fn print_chain_ids(cluster: &Cluster) {

@@ -4,16 +4,15 @@ use super::import::create_destination;
 use crate::{
     cluster_dir::{ClusterDir, GenesisSource},
     export_rpc::recorded_slot,
-    files, local,
-    operator::Operator,
-    scratch,
+    files, local, scratch,
 };
 use anyhow::{Result, ensure};
 use flotilla_archive::{Archive, S3Keys};
 use flotilla_exports::{Error, Exports, GenesisFiles, Past, Publisher};
+use flotilla_net::OPERATOR;
 use flotilla_protocol::Params;
 use flotilla_verifier::Sources;
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 use tokio::{runtime::Handle, time::sleep};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -49,20 +48,26 @@ pub fn slots_in(days: f64, params: &Params) -> u64 {
 pub async fn run(Args { dir, to, keep_days, from, scratch }: Args) -> Result<()> {
     local::end_with_parent()?;
     super::node::start_logging();
-    let operator = Operator::open(&dir)?;
-    let (params, sources) = (&operator.cluster.params, Sources::new(&operator.net, operator.cluster.clone()));
+    let (cluster, holder) = (Arc::new(dir.cluster()?), dir.publishing_as()?);
+    let (params, sources) = (&cluster.params, Sources::new(&dir.network(holder)?, cluster.clone()));
     let (kept_slots, scratch) = (slots_in(keep_days, params), scratch::or_default(scratch));
     let from = from.map(|number| recorded_slot(params, number)).transpose()?;
     // These must fail now, and not when there is a gap.
     dir.check_genesis()?;
     tempfile::tempfile_in(&scratch).map_err(Error::Scratch)?;
     let genesis = GenesisSource::new(&dir);
-    let past = Archive::of(&operator.cluster)?;
+    let past = Archive::of(&cluster)?;
     let past = past.map(|archive| Past::new(archive, params.clone(), genesis, scratch, Handle::current()));
 
     create_destination(&to)?;
-    let key = dir.publisher_key()?;
-    if crate::bridged::has_bridge(&dir)? && operator.cluster.publisher != Some(key.address()) {
+    let key = dir.signing_key(holder)?;
+    tracing::info!("signing as --publisher {}", key.address());
+    if holder == OPERATOR {
+        tracing::warn!(
+            "this has the operator's key. `flotilla plan --add --key publisher` makes one that can only read"
+        );
+    }
+    if crate::bridged::has_bridge(&dir)? && cluster.publisher != Some(key.address()) {
         tracing::warn!(
             "attesters sign nothing while their gateway is silent, until their config.toml has publisher = \"{}\"",
             key.address()

@@ -3,7 +3,7 @@
 use crate::{cluster_dir::ClusterDir, files, operator::Operator, revocations_file::contents};
 use anyhow::{Context, Error, Result, ensure};
 use flotilla_log::LogClient;
-use flotilla_net::{Authority, Caller, Generation, Identity, OPERATOR};
+use flotilla_net::{Authority, Caller, Generation, Identity, OPERATOR, PUBLISHER};
 use std::{sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -11,7 +11,7 @@ const ARCHIVE_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A node's name, or "operator". Every key made for it so far is revoked
+    /// A node's name, "operator" or "publisher". Every key made for it so far is revoked
     name: String,
     #[command(flatten)]
     dir: ClusterDir,
@@ -21,9 +21,10 @@ pub struct Args {
 }
 
 pub async fn run(Args { name, dir, reissue }: Args) -> Result<()> {
-    let holder = dir.cluster()?.node(&name).map(Caller::node).or((name == OPERATOR).then(Caller::operator));
-    let holder =
-        holder.with_context(|| format!("{name:?} is neither a node of the config nor {OPERATOR:?}"))?;
+    let holder = dir.cluster()?.node(&name).map(Caller::node).or(Caller::of_no_node(&name));
+    let holder = holder.with_context(|| {
+        format!("{name:?} is neither a node of the config nor {OPERATOR:?} or {PUBLISHER:?}")
+    })?;
     match revoke(&dir, &name, reissue.then_some(holder)).await? {
         Some(log) => await_archive(&log).await,
         None => Ok(()),
@@ -86,12 +87,19 @@ pub async fn revoke(dir: &ClusterDir, name: &str, reissue_to: Option<Caller>) ->
         Err(error) => return Err(error).context("nothing was revoked"),
     };
     if let Some((authority, holder)) = authority.zip(reissue_to) {
+        // Only an older network's operator may sign exports, and its config names that key if at all.
+        let signs_exports = name == PUBLISHER
+            || name == OPERATOR && operator.cluster.publisher.is_some() && dir.publishing_as()? == OPERATOR;
         let path = dir.keys().join(format!("{name}.pem"));
         files::write(&path, authority.reissue(&holder, revocations.least(&listed))?)?;
         dir.let_in(name)?;
         println!("its new key is {}", path.display());
-        if name == OPERATOR {
-            dir.name_publisher()?;
+        if signs_exports {
+            dir.name_publisher(name)?;
+        } else if name == OPERATOR && operator.cluster.publisher.is_some() && !dir.holds_key_of(PUBLISHER) {
+            eprintln!(
+                "If publishers had the old key, replace it with `flotilla plan --add --key publisher`."
+            );
         }
     }
     Ok(taken)

@@ -2,6 +2,7 @@
 
 mod proxy;
 mod s3;
+mod signed;
 mod size;
 
 use crate::{
@@ -295,4 +296,19 @@ fn an_index_that_began_late_gives_what_it_has_and_calls_nothing_absent() {
     story.write(&index, 1..=20);
     search.prepare(story.head());
     assert_eq!(story.ask(&search, 10), [""; 0]);
+}
+
+#[test]
+fn a_run_is_mended_though_the_one_above_it_can_never_be_made() {
+    let ((dir, index), mut story) = (directory(), Story::new(4));
+    story.grow(260).write(&index, 21..=260);
+    assert!(merge(&index, 260, None).is_err());
+    let name = format!("index/v1/merged/1/{:012}-{:x}.terms.0.parquet", 48, story.slots[47].0.end());
+    let whole = std::fs::read(dir.path().join(&name)).unwrap();
+    std::fs::write(dir.path().join(&name), &whole[1..]).unwrap();
+    let (head, heard) = tokio::sync::watch::channel(0);
+    let mended = Merger::new(index).spawn(heard, Some(48));
+    head.send_replace(260);
+    assert!(mended.recv().is_err());
+    assert!(std::fs::read(dir.path().join(name)).unwrap() == whole);
 }

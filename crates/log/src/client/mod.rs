@@ -51,7 +51,7 @@ use crate::{
     rounds::Rounds,
 };
 use alloy_primitives::Bytes;
-use flotilla_net::{Alarm, Network, Node, OPERATOR, Refusal, Roster, Router};
+use flotilla_net::{Alarm, Network, Node, Refusal, Roster, Router};
 use flotilla_probe::{Step, step, threshold};
 use flotilla_protocol::{
     Epoch, Lease, RecordHash, Reorg, Slot, Verdict,
@@ -139,7 +139,9 @@ impl LogClient {
         let builder = own.filter(|node| node.role == Role::Builder);
         Self(Arc::new(Inner {
             unfinal: BodyCache::new(builder.map_or(0, |node| (node.cache_mib as usize) << 19)).into(),
-            peers: (network.name() != OPERATOR)
+            peers: network
+                .role()
+                .is_some()
                 .then(|| own.map_or(1, |node| network.roster.with_role(node.role).len())),
             reporting: std::sync::Once::new(),
             round_trips: Default::default(),

@@ -224,7 +224,10 @@ fn follow(
     ensure!(store.scope == scope, "{} follows another network, or only some chains", data_dir.display());
     let follower = Follower::resume(store.clone(), || signer.dir.genesis_state(store.scope.chains))?;
     let history = Arc::new(Followed::new(format!("http://{}", reads.local_addr()?)));
-    Ok((history, follow::serve(reads, store, follower, Gateway::new(gateway)).boxed_local()))
+    Ok((
+        history,
+        follow::serve(reads, store, follower, Gateway::new(gateway), Default::default()).boxed_local(),
+    ))
 }
 
 pub async fn check_import(CheckImport { file, chain, dir, data_dir, scratch }: CheckImport) -> Result<()> {

@@ -12,6 +12,9 @@ use flotilla_protocol::cluster::Role;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use tokio::time::timeout;
 
+/// A hold has only the name of a bucket.
+const HOLD_BYTES: usize = 4 << 10;
+
 impl Shelves {
     fn archive(&self) -> Result<&Archive, StoreError> {
         self.archive.as_ref().ok_or(StoreError::Invalid("there is no archive".into()))
@@ -40,9 +43,16 @@ impl Shelves {
     }
 }
 
-/// Publishers, which have the operator's key, leave holds for `archive prune`.
+/// Publishers leave holds for `archive prune`. Those of an older network have the operator's key.
 fn keeps_objects(caller: &Caller) -> bool {
-    caller.role == Some(Role::Chain) || caller.is_operator()
+    caller.role.is_none_or(|role| role == Role::Chain)
+}
+
+fn is_hold(name: &str, bytes: &[u8]) -> bool {
+    let parts = Vec::from_iter(name.split('/').skip_while(|part| part.starts_with("spare-")));
+    let is_plain = |part: &str| part.chars().all(|it| it.is_ascii_hexdigit() || it == '-');
+    matches!(parts[..], ["holds", reader, at] if is_plain(reader) && is_plain(at))
+        && bytes.len() <= HOLD_BYTES
 }
 
 pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
@@ -81,7 +91,10 @@ pub(super) fn add(router: Router, shelves: Arc<Shelves>) -> Router {
         .add_if(keeps_objects, |node, _, CheckObject { name, hash }| async move {
             Ok(node.archive()?.check_object(&name, &format!("{hash:x}")).await?)
         })
-        .add_if(keeps_objects, |node, _, PutObject { name, bytes }| async move {
+        .add_if(keeps_objects, |node, caller, PutObject { name, bytes }| async move {
+            if caller.is_publisher() && !is_hold(&name, &bytes) {
+                return Err(StoreError::Invalid("a publisher may store only holds".into()));
+            }
             node.pacer.pace(bytes.len()).await;
             Ok(node.own_archive().await?.put_object(&name, bytes).await?)
         })

@@ -12,8 +12,8 @@ use tokio::time::timeout;
 pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
     Routes(router, voter)
         .add(None, placement)
-        .add(None, attend)
-        .add(None, enrol)
+        .add_if(|caller| !caller.is_publisher(), attend)
+        .add_if(|caller| !caller.is_publisher(), enrol)
         .add(None, |voter, _, GetRoll| async move { voter.confirm_lead().await.map(|()| voter.roll()) })
         .add(None, |voter, _, GetRevocations| async move {
             voter.read_confirmed(|ledger| ledger.revocations().clone()).await

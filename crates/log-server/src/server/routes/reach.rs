@@ -19,7 +19,7 @@ pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> R
         .0;
     let trust = voter.trust.clone();
     let router = router.route_if(
-        |_| true,
+        |caller| !caller.is_publisher(),
         move |caller: Caller, AnswerFor(name, progress)| {
             match caller.is_operator() {
                 true => trust.hear_for(name, progress),
@@ -28,7 +28,7 @@ pub(super) fn add(router: Router, voter: Arc<Voter>, shelves: Arc<Shelves>) -> R
             std::future::ready(())
         },
     );
-    let router = Routes(router, voter.clone()).add(None, swap_bookmarks).0;
+    let router = Routes(router, voter.clone()).add_if(|caller| !caller.is_publisher(), swap_bookmarks).0;
     Routes(router, Arc::new((voter, shelves)))
         .add(Some(Role::Log), |node, _, request| async move {
             reach::of_leader(&node.0, &node.1.store, request).await
