@@ -20,7 +20,7 @@ await useOwnCluster("--chains", "1", "--slot-ms", "100");
 const { createSender } = await import(join(import.meta.dirname, "../../sdk/src/index.mjs"));
 const { FAUCET, ask, connect, eventually, httpUrl, newUser, post, reached } = await import("./support.mjs");
 const { scratch, start } = await import("./tools/follower.mjs");
-const { paused, pidsOf, restart, skip, urlAt } = await import("./tools/operator.mjs");
+const { pidsOf, restart, skip, urlAt } = await import("./tools/operator.mjs");
 
 /** @import { TestContext } from "node:test" */
 
@@ -60,11 +60,10 @@ async function pipeline(t, from) {
 }
 
 if (!skip) {
-  test("a history server is not ready with only the first block, whose timestamp is no clock's", async (t) => {
+  test("a history server is not ready with only the first block, whose timestamp is zero", async (t) => {
     const { folder, url, indexer, serve } = await pipeline(t, 1);
     const server = await serve(3);
-    assert.equal((await ask(server, "eth_getBlockByNumber", "0x0", false)).result.timestamp, "0x0");
-    console.log("TS", (await ask(server, "flotilla_getSlot", "0x1")).result.timestamp);
+    assert.equal((await ask(server, "flotilla_getSlot", "0x1")).result.timestamp, "0x0");
     await indexer.kill();
     const entries = join(folder, "index/v1/slots/00000000");
     const second = readFileSync(join(entries, "000000000002"));
@@ -155,17 +154,6 @@ if (!skip) {
 
     const replies = await (await post(server, Array(1_000).fill({ id: 0, method: "net_version" }))).text();
     assert.match(replies, /quota/);
-  });
-
-  known("N1883", "a history server that has every final block serves `latest` while finality stalls", async (t) => {
-    const { block } = await pay();
-    const server = await (await pipeline(t, block)).serve(block + 2);
-    await paused("verifier", async () => {
-      await sleep(10_500);
-      const isBehind = async () => /not caught up/.test((await ask(server, "eth_blockNumber")).error?.message ?? "");
-      assert.ok(!(await eventually(isBehind)), "N1883: it says that it is behind");
-    });
-    await eventually(() => pay().catch(() => {}));
   });
 
   test("onRefusal hears of a refusal that asks for a retry, before the retry", async (t) => {

@@ -9,6 +9,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { pad, toHex } from "viem";
 import WebSocket from "ws";
+import { known } from "./known.mjs";
 import { useOwnCluster } from "./tools/cluster.mjs";
 
 await useOwnCluster("--chains", "2", "--slot-ms", "500");
@@ -123,4 +124,17 @@ if (!skip) {
       });
     });
   }
+
+  // It comes last, since sends are refused for a while after the stall.
+  known("N1883", "a history server that has every final block serves `latest` while finality stalls", async (t) => {
+    const [dir, store] = [process.env.FLOTILLA_DIR ?? "", `file://${join(scratch, "stalled")}`];
+    const { result: final } = await eventually(() => ask(urlAt(0, "any"), "flotilla_getSlot", "finalized"));
+    await start(t, "publish", "--dir", dir, "--to", store, "--from", `${Number(final.slot)}`);
+    await start(t, "index", "--exports", store, "--to", store);
+    const { base } = await start(t, "history", "--archive", `file://${dir}/archive`, "--index", store, "--port", "0");
+    const newest = () => ask(`${base}/chain/1`, "eth_blockNumber");
+    await eventually(async () => (await newest()).result);
+    const error = await paused("verifier", () => eventually(async () => (await newest()).error));
+    assert.doesNotMatch(error.message, /not caught up/, "N1883: it says that it is behind");
+  });
 }
