@@ -125,6 +125,20 @@ if (!skip) {
     assert.match(await audit(), /not checked.*is signed by nobody/s);
   });
 
+  known("N2000", "an export whose roots were altered is not taken for the network's", async (t) => {
+    const { block } = await pay();
+    const { folder, url, publisher, serve } = await pipeline(t, block);
+    await serve(block + 2);
+    await publisher.kill();
+    // Its roots come first.
+    const file = await fileIn(join(folder, "exports/slots"), new RegExp(`^0*${block + 1}$`));
+    const body = readFileSync(file).subarray(0, -32);
+    body[10] ^= 1;
+    writeFileSync(file, Buffer.concat([body, blake3(body)]));
+    const said = await operate("verify", "--exports", url, "--trust-slot", `${block}`).then(() => assert.fail(), (error) => `${error.stdout}${error.stderr}`);
+    assert.doesNotMatch(said, /invalid/, "N2000: it blames the network");
+  });
+
   test("publishers have a key that can change nothing, and servers believe only what the indexer has signed", async (t) => {
     const { block } = await pay();
     const [own, key, folder] = ["publisher", "indexer.key", "signed"].map((name) => join(scratch, name));
@@ -185,7 +199,7 @@ if (!skip) {
     const warmUp = await (await newUser(1)).sign(0, cancel);
     await eventually(() => ask(urlAt(1, 1), "eth_sendRawTransactionSync", warmUp, null, { resend: true }).then(({ result }) => result, () => {}));
     // The quota may gain a turn just before a cancel.
-    for (let tries = 0; tries < 4; tries++) {
+    for (let tries = 0; tries < 10; tries++) {
       const [quoter, canceller] = [await newUser(1), await newUser(1)];
       const signed = await Promise.all([...Array.from({ length: 60 }, (_, nonce) => quoter.sign(nonce)), canceller.sign(0, cancel)]);
       const replies = await (await post(urlAt(1, 1), signed.map((raw, id) => ({ id, method: "eth_sendRawTransaction", params: [raw] })))).json();

@@ -39,8 +39,8 @@ pub enum Error {
     #[error("{0} is damaged or misplaced. Delete it and restart a publisher, which writes it again")]
     Damaged(String),
     #[error(
-        "{0} is signed by {1}, and not by the publisher, so it may be forged. Delete it and restart a publisher. If that \
-         was the publisher's earlier key, add it to --publisher"
+        "{0} is signed by {1}, and not by the publisher, so it may be forged. If that was the publisher's earlier key, \
+         add it to --publisher. Otherwise delete the export, and restart a publisher"
     )]
     Unsigned(String, String),
     #[error("{0} is whole, but in a format that this release cannot read: {1}")]

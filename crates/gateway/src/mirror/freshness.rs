@@ -39,7 +39,7 @@ impl From<Unfresh> for RpcError {
         Self::unavailable(match cause {
             Unfresh::Behind => format!("{STALE}: ask for `finalized`, or the number of a block that it has"),
             Unfresh::InDoubt => {
-                "this server cannot read its newest block from the archive, so ask again. If a restore gave that block up, start the server again"
+                "this server cannot find its newest block in the archive, so ask again. If a restore gave that block up, start the server again"
                     .into()
             }
         })

@@ -211,6 +211,14 @@ async fn chain_nodes_keep_objects(log: &TestLog) {
     names.sort();
     assert_eq!(names, ["one", "two"]);
     assert!(log.client("gateway-0").put_object("a/three", "contents".into()).await.is_err());
+
+    let publisher = LogClient::new(&log.nodes.network(&Caller::publisher()), log.nodes.cluster.clone());
+    publisher.put_object("holds/ab/0-1-1", "a bucket".into()).await.unwrap();
+    assert!(publisher.put_object("a/three", "contents".into()).await.is_err());
+    assert_eq!(
+        publisher.reorg(0, Vec::new()).await.err(),
+        Some(LogError::Refused(flotilla_log::Rejection::Forbidden))
+    );
 }
 
 fn in_folder(path: &Path, config: &Cluster) -> Archive {
