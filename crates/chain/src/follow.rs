@@ -140,7 +140,7 @@ impl Feed<'_> {
     async fn run(mut self) -> Infallible {
         loop {
             let Err(error) = self.follow().await;
-            tracing::warn!(%error, final_slot = self.final_slot, "cannot read a record; following the log again");
+            tracing::warn!(%error, final_slot = self.final_slot, "cannot read the next record from the log or its archive; following the log again");
             sleep(RETRY_PAUSE).await;
         }
     }

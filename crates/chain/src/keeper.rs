@@ -16,7 +16,7 @@ use crate::{
 };
 use flotilla_log::LogClient;
 use flotilla_net::Node;
-use flotilla_protocol::{Placement, Shard, rpc::shard::GetHolding};
+use flotilla_protocol::{Placement, Shard, Slot, rpc::shard::GetHolding};
 use flotilla_view::Vetter;
 use futures::future::join_all;
 use std::{sync::Arc, time::Duration};
@@ -65,6 +65,7 @@ impl Keeper {
     pub async fn next_change(&self) -> Result<Change> {
         self.sweep().await?;
         let (mut archivist, tenure) = (Archivist::new(self), rand::random());
+        let mut last_slot = None;
         loop {
             let (placement, stored) = (self.placements.borrow().clone(), self.stored());
             let duties = placement.duties(&self.node.spec.name, stored.slot + 1);
@@ -87,6 +88,15 @@ impl Keeper {
             let shards = self.shards_to_hold(&placement, &stored, duties).await;
             if shards != stored.shards && self.placements.borrow().version == placement.version {
                 return Ok(Change::Hold(shards));
+            }
+            if last_slot.replace(stored.slot) == Some(stored.slot)
+                && self.is_stranded(&placement, &stored).await
+            {
+                tracing::warn!(
+                    slot = stored.slot + 1,
+                    "cannot read this old record; copying the shards afresh"
+                );
+                return Ok(Change::Hold(Vec::new()));
             }
             self.askers.answer(&stored.history, tenure).await?;
             drop(stored);
@@ -136,22 +146,51 @@ impl Keeper {
             return shards;
         }
         sleep(RELEASE_DELAY).await;
-        let is_leaving = |held: &Shard| leaving.iter().any(|shard| shard.overlaps(*held));
-        let heirs = placement.holders.iter().filter(|holder| holder.shards.iter().any(is_leaving));
-        let peers = Vec::from_iter(heirs.map(|heir| (self.node.net.peer(&heir.spec()), heir.shards.clone())));
-        let slot = stored.slot;
-        let ask = |(peer, mut served): (flotilla_net::Peer, Vec<Shard>)| async move {
-            if let Ok(Ok(holding)) = peer.call(&GetHolding, ASK_TIMEOUT).await
-                && self.vetter.vet(&peer, ASK_TIMEOUT).await.is_ok()
-            {
-                served.retain(|&shard| holding.slot < slot || !holding.has(shard));
-            }
-            served
-        };
-        let unconfirmed = join_all(peers.into_iter().map(ask)).await.concat();
+        let unconfirmed = self.ask_holders(placement, &leaving, stored.slot).await.1;
         shards
             .extend(leaving.into_iter().filter(|shard| unconfirmed.iter().any(|held| shard.overlaps(*held))));
         shards.sort();
         shards
+    }
+
+    /// Whether it has been away for so long that its next record has been moved off, while others have all its shards up
+    /// to date. A short absence is always replayed, since an archive's passing fault looks the same.
+    async fn is_stranded(&self, placement: &Placement, stored: &Stored) -> bool {
+        let (next, span) = (stored.slot + 1, self.settings.index_slots);
+        let Ok(Ok(status)) = timeout(ASK_TIMEOUT, self.log.status()).await else { return false };
+        if stored.shards.is_empty() || next + span > status.finalized {
+            return false;
+        }
+        // A copy that is this new is not stranded itself, so two never let go for each other.
+        let current = self.ask_holders(placement, &stored.shards, status.finalized - span / 2).await.0;
+        let can_read = |slot| transfer::can_read(&self.log, slot, &stored.shards);
+        stored.shards.iter().all(|shard| shard.is_covered_by(&current))
+            && !can_read(next).await
+            && can_read(status.finalized).await
+            && !can_read(next).await
+            && self.stored().slot == stored.slot
+    }
+
+    /// What the holders of these shards hold: first those of which they confirm a copy as of `slot`, and then the rest.
+    async fn ask_holders(
+        &self,
+        placement: &Placement,
+        shards: &[Shard],
+        slot: Slot,
+    ) -> (Vec<Shard>, Vec<Shard>) {
+        let is_asked = |held: &Shard| shards.iter().any(|shard| shard.overlaps(*held));
+        let holders = placement.holders.iter().filter(|holder| holder.shards.iter().any(is_asked));
+        let peers = Vec::from_iter(holders.map(|it| (self.node.net.peer(&it.spec()), it.shards.clone())));
+        let ask = |(peer, served): (flotilla_net::Peer, Vec<Shard>)| async move {
+            if let Ok(Ok(holding)) = peer.call(&GetHolding, ASK_TIMEOUT).await
+                && self.vetter.vet(&peer, ASK_TIMEOUT).await.is_ok()
+            {
+                return served.into_iter().partition(|&shard| holding.slot >= slot && holding.has(shard));
+            }
+            (Vec::new(), served)
+        };
+        let (confirmed, unconfirmed): (Vec<Vec<_>>, Vec<_>) =
+            join_all(peers.into_iter().map(ask)).await.into_iter().unzip();
+        (confirmed.concat(), unconfirmed.concat())
     }
 }

@@ -88,6 +88,15 @@ pub struct Job<'a> {
     held: Vec<Shard>,
 }
 
+/// Whether these shards' part of a final record can be read now.
+pub async fn can_read(log: &LogClient, slot: Slot, shards: &[Shard]) -> bool {
+    let Ok((header, _)) = final_record(log, slot).await else { return false };
+    RecordReader::new(log.clone())
+        .read(&header, shards.iter().map(|shard| shard.chain).collect())
+        .await
+        .is_ok()
+}
+
 impl<'a> Job<'a> {
     pub fn new(keeper: &'a Keeper, stored: &Stored, duties: &'a [Shard]) -> Self {
         let mut missing = finest(duties);
@@ -172,7 +181,7 @@ impl<'a> Job<'a> {
         finalized: Slot,
         retries: &mut u32,
     ) -> Result<Option<Ledger>, Failure> {
-        let mut unlisted = None;
+        let mut out_of_reach = None;
         for source in snapshot::snapshot_sources(shard) {
             let mut failed = Vec::new();
             loop {
@@ -181,7 +190,7 @@ impl<'a> Job<'a> {
                     Ok(None) => break,
                     // It takes every archive to say that there is none.
                     Err(failure) if *retries == 0 => {
-                        unlisted = Some(failure);
+                        out_of_reach = Some(failure);
                         break;
                     }
                     Err(failure) => {
@@ -195,9 +204,13 @@ impl<'a> Job<'a> {
                     Err(failure @ Failure::NoRoom { .. }) => return Err(failure),
                     Err(failure) => failure,
                 };
-                let is_lost = matches!(failure, Failure::Unusable(_)) || *retries == 0;
+                let is_wrong = matches!(failure, Failure::Unusable(_));
+                let cause = failure.to_string();
                 failure.report("cannot use a snapshot")?;
-                if is_lost {
+                if is_wrong {
+                    failed.push(name);
+                } else if *retries == 0 {
+                    out_of_reach = Some(Failure::Unusable(format!("its snapshot is out of reach: {cause}")));
                     failed.push(name);
                 } else {
                     wait_to_retry(retries).await;
@@ -205,16 +218,11 @@ impl<'a> Job<'a> {
             }
         }
         // A replay waits for ever for a record, so it must not take the place of a snapshot that is only out of reach.
-        match unlisted {
-            Some(failure) if !self.can_replay(shard).await => Err(failure),
+        // Records are moved off oldest first.
+        match out_of_reach {
+            Some(failure) if !can_read(self.log, 1, &[shard]).await => Err(failure),
             _ => Ok(None),
         }
-    }
-
-    /// Whether the first record can be read now. Records are moved off oldest first.
-    async fn can_replay(&self, shard: Shard) -> bool {
-        let Ok((header, _)) = final_record(self.log, 1).await else { return false };
-        RecordReader::new(self.log.clone()).read(&header, [shard.chain].into_iter().collect()).await.is_ok()
     }
 
     /// A shard that is cut from an older snapshot has no verified root until its split, so it is replayed past that.

@@ -360,6 +360,41 @@ async fn a_snapshot_that_cannot_be_read_for_a_while_is_waited_for() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn so_is_one_that_cannot_be_read_for_long_if_the_first_record_is_gone() {
+    let mut rig = Rig::with_snapshots().await;
+    rig.restore_log().await;
+    fs::remove_file(rig.archived().join(format!("{:012}.record", 1))).unwrap();
+    let (state, aside) = make_leaves_unreadable(&rig);
+    rig.launch("whole", GENESIS);
+    // Longer than a job's retries.
+    sleep(Duration::from_secs(35)).await;
+    fs::remove_file(&state).unwrap();
+    fs::rename(aside, state).unwrap();
+    rig.advance_until_holds("whole", &all_shards()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_that_was_away_while_its_next_record_was_moved_off_copies_its_shards_afresh() {
+    let mut rig = Rig::with(Some(0), Some(8)).await;
+    rig.start("whole", GENESIS).await;
+    rig.start("right", GENESIS).await;
+    rig.advance(6).await;
+    let last = rig.wait_for_final("right").await;
+    rig.stop("right").await;
+    rig.advance(40).await;
+    rig.wait_for_final("whole").await;
+    rig.stop("whole").await;
+    // The voters then have old records only in the archive.
+    rig.restore_log().await;
+    fs::remove_file(rig.archived().join(format!("{:012}.record", last + 1))).unwrap();
+    _ = fs::remove_file(rig.store("whole").join(format!("records/{}", last + 1)));
+    rig.start("whole", GENESIS).await;
+    rig.start("right", Filled(0)).await;
+    rig.advance(2).await;
+    rig.wait_for_final("right").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_snapshot_of_another_history_is_passed_over_and_one_that_names_none_is_used() {
     let mut rig = Rig::with_snapshots().await;
     // The right state and another index, as a history that a restore gave up can leave.
