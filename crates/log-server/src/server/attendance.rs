@@ -16,7 +16,7 @@ pub(super) struct Attendance {
     heard: BTreeMap<String, (Instant, Release)>,
 }
 
-/// Their nodes would stop at rules that they lack, or refuse them. Chain nodes execute nothing.
+/// The roles that the network needs whatever its shards' placement.
 pub(super) const JUDGES: [Role; 4] = [Role::Log, Role::Builder, Role::Verifier, Role::Gateway];
 
 impl Attendance {
@@ -44,12 +44,21 @@ impl Attendance {
         present.map(|(name, (_, release))| (name, release))
     }
 
-    /// The roster's [`JUDGES`] count even while they are down.
-    pub fn releases(&self, rules: Rules, roster: &[(String, Role)]) -> Releases {
+    /// The roster's [`JUDGES`] and the holders of shards count even while they are down, since a node that lacks the rules
+    /// cannot return.
+    pub fn releases(
+        &self,
+        rules: Rules,
+        roster: &[(String, Role)],
+        holds_shards: impl Fn(&str) -> bool,
+    ) -> Releases {
         let nodes = BTreeMap::from_iter(self.present().map(|(name, it)| (name.clone(), it.clone())));
         let unheard = || roster.iter().filter(|(name, _)| !nodes.contains_key(name));
-        let absent =
-            Vec::from_iter(unheard().filter(|(_, role)| JUDGES.contains(role)).map(|it| it.0.clone()));
+        let absent = Vec::from_iter(
+            unheard()
+                .filter(|(name, role)| JUDGES.contains(role) || holds_shards(name))
+                .map(|it| it.0.clone()),
+        );
         let is_complete = self.is_complete();
         let silent = is_complete.then(|| unheard().map(|it| it.0.clone()).collect());
         let agreed =
@@ -69,10 +78,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_new_leader_calls_no_node_silent() {
         let mut attendance = Attendance::new(Duration::ZERO);
-        assert_eq!(attendance.releases(Rules::V1, &roster()).silent, None);
+        assert_eq!(attendance.releases(Rules::V1, &roster(), |_| false).silent, None);
         tokio::time::advance(ROUND).await;
         attendance.hear("builder", Release::this(), Duration::ZERO);
-        assert_eq!(attendance.releases(Rules::V1, &roster()).silent.unwrap(), ["gateway", "chain"]);
+        assert_eq!(
+            attendance.releases(Rules::V1, &roster(), |_| false).silent.unwrap(),
+            ["gateway", "chain"]
+        );
     }
 
     #[tokio::test(start_paused = true)]
@@ -83,7 +95,7 @@ mod tests {
             for &(name, rules) in heard {
                 attendance.hear(name, Release { version: String::new(), rules }, Duration::ZERO);
             }
-            attendance.releases(Rules::V1, &roster()).agreed
+            attendance.releases(Rules::V1, &roster(), |_| false).agreed
         };
         let upgraded = [("builder", Rules::V2), ("gateway", Rules::V2)];
         assert_eq!(round(Duration::ZERO, &upgraded).await, None, "others may not have found this leader");
@@ -91,5 +103,18 @@ mod tests {
         assert_eq!(round(Duration::ZERO, &[("gateway", Rules::V1)]).await, Some(Rules::V1));
         assert_eq!(round(Duration::ZERO, &[upgraded[1], ("added", Rules::V1)]).await, Some(Rules::V1));
         assert_eq!(round(ROUND, &upgraded).await, Some(Rules::V2));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_chain_node_holds_the_rules_back_while_it_holds_shards() {
+        let mut attendance = Attendance::new(Duration::ZERO);
+        tokio::time::advance(ROUND).await;
+        ["builder", "gateway"].iter().for_each(|name| attendance.hear(name, Release::this(), Duration::ZERO));
+        let [holding, drained] =
+            [true, false].map(|holds| attendance.releases(Rules::V1, &roster(), |_| holds));
+        assert_eq!(
+            (holding.agreed, holding.absent, drained.agreed),
+            (None, vec!["chain".into()], Some(Rules::NEWEST))
+        );
     }
 }
