@@ -4,7 +4,7 @@ import { decodeFunctionData, encodeFunctionData, formatTransactionRequest, isAdd
 import { parseAccount } from "viem/utils";
 import { RefusedError, RevertedError } from "./errors.mjs";
 import { read, replyOf } from "./gateway.mjs";
-import { amountOf, optionalNumber, refuseSurplus } from "./numbers.mjs";
+import { amountOf, checkData, optionalNumber, refuseSurplus } from "./numbers.mjs";
 import { isOpenProxy } from "./proxies.mjs";
 import { declaration, run, systemAbi, systemAddress } from "./system.mjs";
 
@@ -57,12 +57,14 @@ export async function declareChains(client, parameters) {
 
 /**
  * @param {Client} client @param {Call & DeclareOptions} parameters
- * @param {{ signerPays: boolean }} terms whether a signer that cannot pay for the gas is refused
+ * @param {{ signerPays: boolean, naming?: AccessList }} terms whether a signer that cannot pay for the gas is refused, and what
+ *   the simulations list besides
  * @returns {Promise<DeclaredCall>}
  */
-export async function declare(client, parameters, { signerPays }) {
+export async function declare(client, parameters, { signerPays, naming }) {
   let { account, chainIds, declareBy, gas, maxFeePerGas, abi, signal, to, data, value, authorizationList, ...rest } = parameters;
   refuseSurplus(rest, "this action");
+  checkData(data);
   [gas, maxFeePerGas, value] = [optionalNumber("gas", gas), optionalNumber("maxFeePerGas", maxFeePerGas), amountOf(parameters)];
   if (!to && (!data || data === "0x")) throw new TypeError("a call needs `to`, or `data` to create a contract");
   // A payment's memo would run as a constructor, and the coin would be lost.
@@ -72,9 +74,9 @@ export async function declare(client, parameters, { signerPays }) {
   const foreign = chainIds?.find((id) => BigInt(id) / 100n !== BigInt(chain.id) / 100n);
   if (foreign !== undefined) throw new RangeError(`${foreign} is not a chain id of this network, as ${chain.id} is`);
 
-  /** @param {string} method @param {Call} call @param {bigint} [fee] */
+  /** @param {string} method @param {Call & { accessList?: AccessList }} call @param {bigint} [fee] */
   const simulateAt = (method, call, fee) =>
-    read(client, method, [formatTransactionRequest({ ...call, from: signer.address, maxFeePerGas: fee }), "latest"], signal).catch((cause) => {
+    read(client, method, [formatTransactionRequest({ ...call, ...(naming && { accessList: [...(call.accessList ?? []), ...naming] }), from: signer.address, maxFeePerGas: fee }), "latest"], signal).catch((cause) => {
       // With no fee, it lacks even the value.
       if (fee === undefined && lacksFunds(cause)) throw new RefusedError({ cause });
       throw replyOf(cause)?.code === 3 ? new RevertedError({ cause, abi }) : cause;

@@ -25,3 +25,12 @@ export function refuseSurplus(rest, owner) {
   const surplus = Object.entries(rest).find(([, given]) => given !== undefined);
   if (surplus) throw new TypeError(`${surplus[0]} is not a parameter of ${owner}`);
 }
+
+/**
+ * viem takes any first two characters for `0x` when it signs, so it would sign other bytes than were simulated.
+ * @param {unknown} data
+ */
+export function checkData(data) {
+  if (data === undefined || data === null) return;
+  if (typeof data !== "string" || !/^0x[\da-fA-F]*$/.test(data) || data.length % 2 > 0) throw new TypeError("data must be whole bytes in hex, after 0x");
+}

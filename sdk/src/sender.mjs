@@ -1,7 +1,7 @@
 // Sends many calls at once from one account. Each has a nonce key to itself, so none waits for another or fails with it.
 
 import { bytesToBigInt, isAddressEqual } from "viem";
-import { callOf, declareChains, signerOf } from "./declare.mjs";
+import { callOf, declare, signerOf } from "./declare.mjs";
 import { settle, storeAndDeliver } from "./deliver.mjs";
 import { DroppedError, RefusedError } from "./errors.mjs";
 import { LIFETIME_MS, clockWatch, expiryItem, finalityWatch } from "./expiry.mjs";
@@ -92,7 +92,9 @@ export function createSender(client, { account, maxInFlight = 1024, firstKey, ..
     async function signAndDeliver() {
       const known = held.nonce === undefined ? lookUp(held.key, signal) : { nonce: held.nonce, isUsed: true };
       const [fee, behindMs, { nonce, isUsed }] = await unlessAborted(signal, Promise.all([givenFee ?? price(signal).then(usualFee), clock(), known]));
-      const declared = await declareChains(client, { ...call, account: signer, maxFeePerGas: fee, signal });
+      // With no key the simulation would use up the nonce that the signer's own authorization carries.
+      const naming = call.authorizationList && [nonceKeyItem(held.key)];
+      const declared = await declare(client, { ...call, account: signer, maxFeePerGas: fee, signal }, { signerPays: true, naming });
       const expiry = calledAt + behindMs + lifetime;
       if (Date.now() >= calledAt + lifetime) throw Object.assign(new RefusedError({ cause: new Error("it expired before it was signed") }), { reason: "expired" });
       const keyed = listing(listing(unique(declared, fee), expiryItem(BigInt(expiry))), nonceKeyItem(held.key), isUsed ? 0n : NEW_KEY_GAS);

@@ -1,7 +1,7 @@
 // The system contract, and the calls that it takes.
 
 import { encodeFunctionData, parseAbi, toHex } from "viem";
-import { amountOf, refuseSurplus, wholeNumber } from "./numbers.mjs";
+import { amountOf, checkData, refuseSurplus, wholeNumber } from "./numbers.mjs";
 
 /** @import { Abi, AccessList, Address, ContractFunctionArgs, ContractFunctionName, ContractFunctionParameters, Hex } from "viem" */
 /** @typedef {number | bigint} ChainId */
@@ -50,6 +50,7 @@ export function run(...legs) {
   const whole = legs.map((it) => {
     const { chainId, to, value: _, data, ...rest } = it;
     refuseSurplus(rest, "a leg");
+    checkData(data);
     return { chainId: wholeNumber("chainId", chainId), to, value: amountOf(it) ?? 0n, data: data ?? "0x" };
   });
   return { to: systemAddress, data: encodeFunctionData({ abi: systemAbi, functionName: "run", args: [whole] }) };

@@ -674,3 +674,20 @@ test("a gateway's answer to a read does not wait for a hung one's", async () => 
   const client = connect(fallback([hung.transport, well.transport]));
   await assert.rejects(send(client, { ...payment, gas: undefined, signal: AbortSignal.timeout(20_000) }), { name: "RefusedError" });
 });
+
+test("data that is not whole bytes after 0x is signed by nothing", async () => {
+  const { client, asked } = gateway({ [SEND]: [executed] });
+  for (const data of ["a9059cbb", "0xa9059cb", "0Xa9", "0xzz", 7]) {
+    for (const pay of bothSends(client)) await assert.rejects(pay({ ...payment, data }), { name: "TypeError", message: /whole bytes/ });
+    assert.throws(() => run({ chainId: chain.id, to: payment.to, data }), /whole bytes/);
+  }
+  assert.deepEqual(asked(SEND), []);
+});
+
+test("a sender simulates a call that carries an authorization under its nonce key", async () => {
+  const { client, asked } = gateway({ [SEND]: [executed], eth_createAccessList: [result({ accessList: [] })], eth_estimateGas: [result("0x20000")] });
+  const authorizationList = [await client.account.signAuthorization({ address: payment.to, chainId: chain.id, nonce: 7 })];
+  await createSender(client, { firstKey: 9n }).send({ to: client.account.address, data: "0x01", authorizationList });
+  const key = parseTransaction(asked(SEND)[0][0]).accessList.find(({ storageKeys }) => BigInt(storageKeys[0]) === 9n);
+  for (const method of ["eth_createAccessList", "eth_estimateGas"]) assert.deepEqual(asked(method)[0][0].accessList.map(({ storageKeys }) => storageKeys), [key.storageKeys]);
+});

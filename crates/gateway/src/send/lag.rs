@@ -1,6 +1,6 @@
 //! How far the gateway's follower is behind the log.
 
-use crate::limits::FOLLOWER_LAG;
+use crate::limits::{FEED_STALL, FOLLOWER_LAG};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use std::{
@@ -22,6 +22,7 @@ const SETTLING_PROBES: u32 = 20;
 pub struct Lag {
     /// Whether the follower has worked off the backlog that it started with.
     has_caught_up: AtomicBool,
+    is_far_behind: AtomicBool,
     /// What the last probe found.
     latest: Mutex<Duration>,
     /// The follower has applied everything that the log had committed at this time.
@@ -30,7 +31,12 @@ pub struct Lag {
 
 impl Default for Lag {
     fn default() -> Self {
-        Self { has_caught_up: false.into(), latest: Mutex::default(), current_at: Instant::now().into() }
+        Self {
+            has_caught_up: false.into(),
+            is_far_behind: false.into(),
+            latest: Mutex::default(),
+            current_at: Instant::now().into(),
+        }
     }
 }
 
@@ -43,6 +49,11 @@ impl Lag {
     /// Whether it is known to be over [`FOLLOWER_LAG`].
     pub fn is_long(&self) -> bool {
         *self.latest.lock() >= FOLLOWER_LAG
+    }
+
+    /// Whether it is known to be over [`FEED_STALL`].
+    pub fn is_far_behind(&self) -> bool {
+        self.is_far_behind.load(Relaxed)
     }
 
     /// Whether the last probe found it so.
@@ -67,6 +78,41 @@ impl Lag {
 
     /// `ask` asks the log for its position, and gives a future that ends when the follower has reached it.
     pub async fn watch<Asked, Reached>(&self, ask: impl Fn() -> Asked) -> Infallible
+    where
+        Asked: Future<Output = Option<Reached>>,
+        Reached: Future<Output = ()>,
+    {
+        tokio::select! {
+            biased;
+            never = self.watch_near(&ask) => never,
+            never = self.watch_far(&ask) => never,
+        }
+    }
+
+    /// Those probes give up too soon to tell a long lag, so this follows one to its end.
+    async fn watch_far<Asked, Reached>(&self, ask: impl Fn() -> Asked) -> Infallible
+    where
+        Asked: Future<Output = Option<Reached>>,
+        Reached: Future<Output = ()>,
+    {
+        loop {
+            sleep(FOLLOWER_LAG).await;
+            if self.is_long()
+                && let Some(reached) = ask().await
+            {
+                // In steps, so that a pause of the process counts for one.
+                let (mut reached, mut lag) = (pin!(reached), Duration::ZERO);
+                while timeout(FOLLOWER_LAG, &mut reached).await.is_err() {
+                    lag += FOLLOWER_LAG;
+                    self.is_far_behind.fetch_or(lag >= FEED_STALL, Relaxed);
+                }
+                self.is_far_behind.store(lag >= FEED_STALL, Relaxed);
+            }
+            self.is_far_behind.fetch_and(self.is_long(), Relaxed);
+        }
+    }
+
+    async fn watch_near<Asked, Reached>(&self, ask: impl Fn() -> Asked) -> Infallible
     where
         Asked: Future<Output = Option<Reached>>,
         Reached: Future<Output = ()>,
@@ -137,6 +183,22 @@ mod tests {
                 never = lag.watch(|| async { Some(sleep(Duration::from_millis(millis))) }) => match never {},
                 () = check => {}
             }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_follower_is_far_behind_only_while_its_lag_is_over_ten_seconds() {
+        let (lag, behind) = (Lag::default(), Mutex::new(Duration::ZERO));
+        let check = async {
+            for (seconds, is_far) in [(5, false), (12, true), (5, false), (40, true), (0, false)] {
+                *behind.lock() = Duration::from_secs(seconds);
+                sleep(Duration::from_secs(60)).await;
+                assert_eq!(lag.is_far_behind(), is_far, "{seconds} s");
+            }
+        };
+        tokio::select! {
+            never = lag.watch(|| async { Some(sleep(*behind.lock())) }) => match never {},
+            () = check => {}
         }
     }
 }

@@ -325,7 +325,8 @@ impl Sender {
         SWEEP_INTERVAL.saturating_mul(self.silent_sweeps.load(Relaxed))
     }
 
-    /// Returns once the log may have had events for [`limits::FEED_STALL`] without the gateway's hearing any.
+    /// Returns once the log may have had events for [`limits::FEED_STALL`] without the gateway's hearing any, or
+    /// the gateway is that far behind.
     pub async fn cut_off(&self) {
         _ = self.is_cut_off.subscribe().wait_for(|is_cut_off| *is_cut_off).await;
     }
@@ -363,7 +364,8 @@ impl Sender {
             self.silent_sweeps.fetch_add(1, Relaxed);
             _ = self.unanswered_sweeps.fetch_update(Relaxed, Relaxed, |sweeps| sweeps.checked_add(1));
             self.tell_readiness();
-            let is_cut_off = self.silence().min(self.lag.unconfirmed()) >= limits::FEED_STALL;
+            let is_cut_off =
+                self.silence().min(self.lag.unconfirmed()) >= limits::FEED_STALL || self.lag.is_far_behind();
             self.is_cut_off.send_if_modified(|was| std::mem::replace(was, is_cut_off) != is_cut_off);
             let (count, limited, wait) = {
                 let mut pending = self.pending();
