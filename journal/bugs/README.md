@@ -731,3 +731,33 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1220, N679: refusals rested on a forecast, and waited for the execution thread](N1220-refusals-rested-on-a-forecast.md)
 - [N1502: the long call of a stranger got priority calls refused](N1502-long-call-held-up-priority-calls.md)
 - [N1503: a long call reserved the fee account, which it never touched](N1503-long-call-reserved-the-fee-account.md)
+- [N1026: on an upgraded network, a nonce key's second transaction could run without its first](N1026-key-moved-with-its-account.md)
+- [N1241: a socket ended 91 ms after a reorg, with no notice of it (a limit)](N1241-socket-ended-before-a-notice.md)
+- [N1302: `import` named one forbidden account a run](N1302-import-names-one-account-a-run.md)
+- [N1303: `import` never finished without the right to delete](N1303-import-needs-to-delete.md)
+- [N1305: an older geth's dump was refused](N1305-zero-address-of-an-older-geth.md)
+- [N1313: Go's client could not use `transactionReceipts`](N1313-gos-receipt-filter.md)
+- [N1319: on a versioned bucket, pruning adds bytes](N1319-prune-on-a-versioned-bucket.md)
+- [N1335: `targets.json` could not be refreshed without the offline key](N1335-targets-need-the-authority.md)
+- [N1337: a sender's call had 20,000 more gas on a used key](N1337-gas-depends-on-the-key.md)
+- [N1340: `onRefusal` came only after the expiry](N1340-on-refusal-came-late.md)
+- [N1341, N1343: the guides' loops left errors out, and two messages misled](N1341-guides-leave-errors-out.md)
+- [N1344: `--keyless` refused a byte order mark](N1344-keyless-refuses-a-bom.md)
+- [N1443: a split that was undone left its shard archived in halves](N1443-shard-archived-in-halves.md)
+- [N1446: `prune` freed nothing in a full archive](N1446-prune-in-a-full-archive.md)
+- [N1447: after a lone archive's loss, `prune` deleted no snapshot](N1447-prune-after-a-lost-archive.md)
+- [N1520: a builder whose clock was ahead refused the package's sends](N1520-builders-clock-refuses-sends.md)
+- [N1521, N1527: the package waited on a hung gateway, and for a read that it could do without](N1521-package-waits-on-a-hung-gateway.md)
+- [N1582: the status page showed a pause as health, named no follower, and did not fit a phone](N1582-page-on-a-phone.md)
+- [N1900: a holder that was off while its next record was moved away never caught up](N1900-holder-waited-for-a-moved-record.md)
+- [N1901: 503s on a snapshot made an emptied holder replay records that were gone](N1901-throttled-snapshot-stranded-a-shard.md)
+- [N1920: the package's sender simulated a call without its nonce key](N1920-sender-simulated-without-its-key.md)
+- [N1921: the package signed other data than it simulated, if that lacked `0x`](N1921-data-without-0x-was-cut.md)
+- [N1922: a gateway that was far behind kept its subscribers](N1922-lagging-gateway-kept-its-feeds.md)
+- [N1940, N1942 to N1944, N1923: steps that the manual got wrong or left out](N1940-upgrade-notes.md)
+- [N1941: the rules moved while old chain nodes were silent, and those could not return](N1941-rules-moved-past-silent-holders.md)
+- [N1980: the bridge's commands reported a success that a reorg could undo](N1980-success-that-a-reorg-undoes.md)
+- [V1: imported state was in no archive](V1-imports-in-no-archive.md)
+- [V6: payments stopped when builders lost their one Ethereum node](V6-one-ethereum-node.md)
+- [V15: a needed record could be deleted in silence](V15-needed-record-deleted-in-silence.md)
+- [V16: a redo across the upgrade to 0.6.0 can change a result (open)](V16-redo-across-the-cutover.md)
