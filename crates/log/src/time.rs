@@ -34,6 +34,9 @@ pub enum NetworkTime {
         /// What most clocks show, if that is not what the voters' do.
         #[serde(default)]
         others: Option<Duration>,
+        /// So many machines are silent that most clocks may differ from the voters'.
+        #[serde(default)]
+        is_unwitnessed: bool,
     },
     /// No voter has counted the time, and the median is not known.
     Disputed,
@@ -69,6 +72,11 @@ impl NetworkTime {
                  `flotilla vouch --time`. If not, correct them",
                 date(clocks),
                 date(others)
+            )),
+            Self::Stopped { clocks, is_unwitnessed: true, .. } => Some(format!(
+                "the voters' clocks show {}, and too few other machines' confirm that, so no transaction runs. Start \
+                 more nodes. {advice}",
+                date(clocks)
             )),
             Self::Stopped { at, clocks, .. } if clocks < at => Some(format!(
                 "time stopped at {}, and the voters' clocks show {}, which is earlier, so no transaction runs. {advice}",

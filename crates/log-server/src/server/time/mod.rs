@@ -3,15 +3,17 @@
 //! Each voter counts it on its monotonic clock, and [steers](steer) towards the voters' median wall clock. A voter that
 //! starts takes another's count, so neither a restart nor an election moves time. It jumps only through the log: when
 //! no voter has a count and the [allowance](Ledger::allowed_time_jump) covers the gap, or when the operator vouches.
-//! Where voters disagree, a panel of other nodes' clocks settles it. It is asked before a jump too, and can hold
-//! that up. A count that has fallen behind is dropped.
+//! Where voters disagree, a panel of other nodes' clocks settles it. A jump also needs a [census] of all
+//! machines to bear it out. A count that has fallen behind is dropped.
 
+mod census;
 mod panel;
 mod steer;
 
 pub use steer::CLOCK_TOLERANCE;
 
 use super::{Voter, routes::write};
+use census::{Verdict, Witness};
 use flotilla_log::{
     ledger::{Command, Ledger, TimeJump},
     messages::NotLeader,
@@ -21,12 +23,12 @@ use flotilla_net::{
     Network, Peer,
     control::{NameMachine, ReadWallClock},
 };
-use flotilla_protocol::request;
+use flotilla_protocol::{cluster::Role, request};
 use futures::future::{join, join_all};
 use panel::PANEL;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{collections::BTreeMap, iter::repeat_n, time::Duration};
 use steer::{MAX_LAG, Reading, Round};
 use tokio::time::{Instant, sleep};
 
@@ -39,6 +41,11 @@ const VOUCH_TOLERANCE: Duration = Duration::from_secs(10);
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReadClocks;
 request!(ReadClocks, "log.clocks", Reading);
+
+/// A wall clock, and when it was read.
+type Sample = (Duration, Instant);
+/// Nodes' answers, with their names.
+type Census = Vec<(String, Witness)>;
 
 pub(super) struct Timekeeper {
     net: Network,
@@ -73,22 +80,33 @@ impl Timekeeper {
         Reading { wall: self.net.clock.now(), count: self.last.lock().as_of(Instant::now()).count }
     }
 
-    /// The panel's wall clocks, and when each was read.
-    async fn consult(&self, other_voters: &[Peer]) -> Vec<Option<(Duration, Instant)>> {
+    /// The panel's wall clocks, and when each was read. `for_census` it also asks the rest, and gives all the answers.
+    async fn consult(&self, other_voters: &[Peer], for_census: bool) -> (Vec<Option<Sample>>, Census) {
         let is_voter =
             |name: &str| name == self.net.name() || other_voters.iter().any(|it| it.name() == name);
         let members = self.net.roster.members();
         let voters = Vec::from_iter(members.iter().filter(|node| is_voter(&node.name)));
         let seats = [&voters[..], &panel::choose(&members, is_voter)].concat();
-        let peers = Vec::from_iter(seats.iter().map(|node| self.net.peer(node)));
+        // The rest of a single host could add no machine.
+        let asks_all = for_census && members.iter().any(|node| node.host != members[0].host);
+        let rest = members.iter().filter(|node| asks_all && node.role != Role::Log && !seats.contains(node));
+        let asked = Vec::from_iter(seats.iter().copied().chain(rest));
+        let peers = Vec::from_iter(asked.iter().map(|node| self.net.peer(node)));
         let name = async |peer: &Peer| peer.call(&NameMachine, READ_TIMEOUT).await.ok()?;
         let read =
             async |peer: &Peer| Some((peer.call(&ReadWallClock, READ_TIMEOUT).await.ok()?, Instant::now()));
         let (names, mut clocks) =
             join(join_all(peers.iter().map(name)), join_all(peers[voters.len()..].iter().map(read))).await;
+        // The voters' clocks are read with their counts.
+        let walls = repeat_n(None, voters.len()).chain(clocks.iter().map(|it| it.map(|(wall, _)| wall)));
+        let witnesses = (asked.iter().zip(names.clone()).zip(walls))
+            .map(|((node, machine), wall)| {
+                (node.name.clone(), Witness { host: node.host.clone(), machine, wall })
+            })
+            .collect();
         let hosts = seats.iter().map(|node| node.host.as_str());
         clocks.truncate(panel::recount(&Vec::from_iter(hosts.zip(names)), voters.len()));
-        clocks
+        (clocks, witnesses)
     }
 
     pub fn running(&self) -> Option<NetworkTime> {
@@ -112,18 +130,30 @@ pub(super) async fn keep(voter: &Voter) -> ! {
 }
 
 /// Reads the clocks, and steers by them. The panel's count only in a dispute, or if it `may_jump`.
-async fn correct(voter: &Voter, may_jump: bool) -> Round {
+async fn correct(voter: &Voter, may_jump: bool) -> (Round, Vec<Witness>) {
     let began = Instant::now();
     let ask = async |peer: &Peer| Some((peer.call(&ReadClocks, READ_TIMEOUT).await.ok()?, Instant::now()));
     let (others, is_disputed) = (voter.rejoin.others(), voter.time.last.lock().is_disputed);
-    let consult =
-        async { if is_disputed || may_jump { voter.time.consult(&others).await } else { vec![None; PANEL] } };
-    let (answers, clocks) = join(join_all(others.iter().map(ask)), consult).await;
+    let consult = async {
+        if is_disputed || may_jump {
+            voter.time.consult(&others, may_jump).await
+        } else {
+            (vec![None; PANEL], Census::new())
+        }
+    };
+    let (answers, (clocks, census)) = join(join_all(others.iter().map(ask)), consult).await;
     let last_timestamp = Duration::from_secs(voter.feed.read(Ledger::latest_timestamp));
     let mut last = voter.time.last.lock();
     let now = Instant::now();
     // A voter that was paused meanwhile cannot tell how old the answers are.
     let is_fresh = now - began <= 2 * READ_TIMEOUT;
+    let walls =
+        others.iter().zip(&answers).filter_map(|(peer, answer)| Some((peer.name(), answer.as_ref()?.0.wall)));
+    let walls = BTreeMap::from_iter(walls.chain([(voter.time.net.name(), voter.time.net.clock.now())]));
+    let witnesses = Vec::from_iter(census.into_iter().map(|(name, witness)| {
+        let wall = witness.wall.or(walls.get(name.as_str()).copied()).filter(|_| is_fresh);
+        Witness { wall, ..witness }
+    }));
     let answers = answers.into_iter().flatten().filter(|_| is_fresh);
     let clocks = clocks
         .iter()
@@ -133,7 +163,7 @@ async fn correct(voter: &Voter, may_jump: bool) -> Round {
     let round = Round::new(readings.collect(), others.len() + 1, &Vec::from_iter(clocks));
     let count = round.steer(own.count, now - last.at, last_timestamp);
     *last = Correction { at: now, count, median: round.median(), is_disputed: round.is_disputed() };
-    round
+    (round, witnesses)
 }
 
 /// For the leader. If no voter has a count, it starts one where it may.
@@ -142,16 +172,19 @@ pub(super) async fn tell(voter: &Voter) -> Result<NetworkTime, NotLeader> {
     if let Some(time) = voter.time.running() {
         return Ok(time);
     }
-    let (round, read_at) = (correct(voter, true).await, Instant::now());
+    let ((round, witnesses), read_at) = (correct(voter, true).await, Instant::now());
     let _turn = voter.time.jumping.lock().await;
     let (None, Some(clocks)) = (voter.time.running(), round.settled()) else {
         return Ok(voter.time.running().unwrap_or(NetworkTime::Disputed));
     };
     let decide = |ledger: &Ledger| (ledger.allowed_time_jump(clocks.as_secs()), ledger.last_known_time());
+    let verdict = census::judge(clocks, &witnesses);
+    let others = if let Verdict::Contradicted(median) = verdict { Some(median) } else { None };
+    let is_unwitnessed = verdict == Verdict::Unwitnessed;
     let stopped =
-        |last| NetworkTime::Stopped { at: Duration::from_secs(last), clocks, others: round.dissent() };
+        |last| NetworkTime::Stopped { at: Duration::from_secs(last), clocks, others, is_unwitnessed };
     match voter.read_confirmed(decide).await? {
-        (_, last) if round.dissent().is_some() => return Ok(stopped(last)),
+        (_, last) if verdict != Verdict::Confirmed => return Ok(stopped(last)),
         (Some(allowed), _) => jump(voter, clocks, read_at, allowed.unconfirmed).await?,
         // Timestamps stand still. No count starts, so clocks that are then put right cause no gap.
         (None, last) if (1..=MAX_LAG.as_secs()).contains(&last.saturating_sub(clocks.as_secs())) => {}
@@ -163,7 +196,7 @@ pub(super) async fn tell(voter: &Voter) -> Result<NetworkTime, NotLeader> {
 /// For the leader. Moves time to the voters' median, and says false instead if that is not about `vouched`.
 pub(super) async fn vouch(voter: &Voter, vouched: Duration) -> Result<bool, NotLeader> {
     voter.lead(|_, _| ())?;
-    let (median, read_at) = (correct(voter, false).await.sure_median(), Instant::now());
+    let (median, read_at) = (correct(voter, false).await.0.sure_median(), Instant::now());
     let Some(clocks) = median.filter(|median| median.abs_diff(vouched) <= VOUCH_TOLERANCE) else {
         return Ok(false);
     };

@@ -100,14 +100,6 @@ impl Round {
         self.settled().or(self.voters.sure_median())
     }
 
-    /// The median of all the clocks that answered, if that is far from the voters' own. It moves nothing, but voters
-    /// that have come back with the same wrong time have no other witness.
-    pub fn dissent(&self) -> Option<Duration> {
-        let (settled, clocks) = (self.settled()?, &self.everyone.clocks);
-        let middle = settled.clamp(clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
-        (middle.abs_diff(settled) > MAX_LAG).then_some(middle)
-    }
-
     /// The best guess at the time.
     pub fn median(&self) -> Option<Duration> {
         self.settled().or(self.voters.median())
@@ -340,18 +332,6 @@ mod tests {
         let starting = [0.0, -1800.0, -1800.0].map(|wall| Voter { count: None, ..set(wall) });
         assert_eq!(round(&starting, 3, [None; PANEL]).settled(), None);
         assert_eq!(round(&starting, 3, RIGHT_PANEL).settled(), Some(time(0.0)));
-    }
-
-    #[test]
-    fn only_most_of_the_clocks_that_answer_dissent_from_voters_that_agree() {
-        for error in [-1800.0, 1800.0] {
-            let voters = [Voter { count: None, ..set(error) }; 3];
-            let dissent =
-                |right| round(&voters, 3, std::array::from_fn(|it| (it < right).then_some(0.0))).dissent();
-            assert_eq!([0, 3, 4, PANEL].map(dissent), [None, None, Some(time(0.0)), Some(time(0.0))]);
-        }
-        let scattered = [-60.0, 60.0, -60.0, 60.0, -60.0, 60.0, 60.0].map(Some);
-        assert_eq!(round(&[RIGHT; 3], 3, scattered).dissent(), None);
     }
 
     #[test]
