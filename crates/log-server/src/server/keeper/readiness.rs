@@ -75,7 +75,10 @@ impl Keeper {
             if !self.missing(&frames).is_empty() {
                 sleep(REPORT_INTERVAL / 2).await;
             }
-            self.repair_all(self.missing(&frames)).await.is_ok_and(|has_all| has_all)
+            // One that has come needs no other node, however slow its sync is.
+            let mut lacking = self.missing(&frames);
+            lacking.retain(|frame| !self.shelves.store.holds(&frame.hash));
+            self.repair_all(lacking).await.is_ok_and(|has_all| has_all)
         };
         loop {
             if is_whole()
