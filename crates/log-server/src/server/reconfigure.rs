@@ -8,7 +8,10 @@ use flotilla_log::{
     ledger::{Change, Command, MembersCommand, StoreAddress},
     messages::{CHANGE_LEASE, ChangeNodes, LogNodes, Obstacle, Step, StoreInfo},
 };
-use flotilla_net::{Revocations, control::IsAmong};
+use flotilla_net::{
+    Revocations,
+    control::{IsAmong, Ping},
+};
 use flotilla_protocol::{
     Slot,
     cluster::{FEWEST, VOTERS},
@@ -93,7 +96,7 @@ pub(super) async fn retire(voter: &Voter, name: String) -> Result<(), Obstacle> 
     // A new leader may have yet to apply the last retirement.
     voter.read_confirmed(|_| ()).await?;
     check_spare(voter, &name).map_err(Obstacle::Refused)?;
-    check_successor(voter, &name)?;
+    check_successor(voter, &name).await?;
     record(voter, MembersCommand::Retire(name)).await.inspect(|()| voter.publish_roll())
 }
 
@@ -112,7 +115,7 @@ fn check_spare(voter: &Voter, name: &str) -> Result<(), String> {
 }
 
 /// A node that runs must leave its work to another that does.
-fn check_successor(voter: &Voter, name: &str) -> Result<(), Obstacle> {
+async fn check_successor(voter: &Voter, name: &str) -> Result<(), Obstacle> {
     let (running, has_heard_all) =
         voter.lead(|presence, _| (presence.attendance.names(), presence.attendance.is_complete()))?;
     for (role, _) in FEWEST {
@@ -121,6 +124,18 @@ fn check_successor(voter: &Voter, name: &str) -> Result<(), Obstacle> {
         if matches!(&able[..], [only] if only.name == name) {
             let why = format!("no other {role} runs to do the work of {name}");
             return Err(if has_heard_all { Obstacle::Refused(why) } else { Obstacle::NotYet(why) });
+        }
+        // A node counts as running for some seconds after it has died.
+        if let Some(own) = able.iter().position(|node| node.name == name) {
+            able.remove(own);
+            let peers = Vec::from_iter(able.iter().map(|node| voter.log.0.contacts.0.peer(node)));
+            if !join_all(peers.iter().map(|peer| peer.call(&Ping, ASK_TIMEOUT)))
+                .await
+                .iter()
+                .any(Result::is_ok)
+            {
+                return Err(Obstacle::NotYet(format!("no other {role} answers to do the work of {name}")));
+            }
         }
     }
     Ok(())

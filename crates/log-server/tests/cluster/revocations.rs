@@ -110,19 +110,34 @@ async fn of_two_retirements_at_once_only_the_one_that_leaves_enough_is_made() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn nor_does_one_that_is_down_count_as_a_successor() {
+    assert_keeps_one_that_runs(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_one_that_has_only_just_died() {
+    assert_keeps_one_that_runs(true).await;
+}
+
+/// Two builders of three run, and both are retired at once.
+async fn assert_keeps_one_that_runs(has_third_run: bool) {
     let mut config = config(3);
     config.nodes.retain(|node| node.role == Role::Log);
     config.nodes.extend(specs(Role::Builder, 3));
     let log = start(config).await;
     let (operator, running) = (log.operator(), ["builder-0", "builder-1"]);
+    let attend = async |node: flotilla_net::Node| {
+        flotilla_log::attend(&node, flotilla_log::Release::this(), async |_| ()).await
+    };
     for node in running.map(|name| log.nodes.node(name)) {
-        tokio::spawn(async move {
-            flotilla_log::attend(&node, flotilla_log::Release::this(), async |_| ()).await
-        });
+        tokio::spawn(attend(node.clone()));
+        tokio::spawn(async move { node.serve(flotilla_net::Router::new()).await });
     }
-    let have_come =
-        |it: &flotilla_log::messages::Releases| running.iter().all(|name| it.nodes.contains_key(*name));
-    eventually("both builders", async || operator.releases().await.ok().filter(have_come)).await;
+    let third = has_third_run.then(|| tokio::spawn(attend(log.nodes.node("builder-2"))));
+    let have_come = |it: &flotilla_log::messages::Releases| {
+        it.nodes.keys().filter(|name| name.starts_with("builder")).count() == 2 + usize::from(has_third_run)
+    };
+    eventually("the builders", async || operator.releases().await.ok().filter(have_come)).await;
+    third.inspect(|task| task.abort());
     let outcomes = futures::future::join_all(running.map(|name| operator.retire(name))).await;
     let made = outcomes.iter().position(Result::is_ok).unwrap();
     assert!(
