@@ -26,4 +26,4 @@ Take a run in which every node that saw receipt R, or anything later, is either 
 | Keep a counter outside the machines, as in the archive | It covers only what was written there before the receipt was given, so each receipt would wait for the archive. |
 | Serve | **Chosen.** |
 
-So this is [a limit of recovery](../../docs/operate/recover.md#what-nothing-can-save), and no longer a known issue. The two tests that are expected to fail stay, to show it.
+So this is [a limit of recovery](../../docs/operate/recover.md#what-nothing-can-save), but only where no node that saw R keeps its disk. Serving while such a node is down is a chosen price, so it is a known issue too. The two tests that are expected to fail stay, to show it.

@@ -44,3 +44,5 @@ No rule closes this. The keeper is cut off from the voter, the third voter and t
 | Vouches for a voter that runs | **Chosen.** The command already refuses one that answers it. It and the manual now say that the voter must not run. |
 
 The risk ends when the two meet, by the first fix. Its test is `nor_one_whose_keeper_was_vouched_for_and_has_since_met_the_voter`.
+
+Since that is a chosen price and not a proven limit, it is a known issue, and `known_n1670_…` shows it.

@@ -757,6 +757,11 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1940, N1942 to N1944, N1923: steps that the manual got wrong or left out](N1940-upgrade-notes.md)
 - [N1941: the rules moved while old chain nodes were silent, and those could not return](N1941-rules-moved-past-silent-holders.md)
 - [N1980: the bridge's commands reported a success that a reorg could undo](N1980-success-that-a-reorg-undoes.md)
+- [N2040 and N2041: a jump in time went by the nodes that happened to answer](N2040-a-jump-counted-nodes-that-answered.md)
+- [N2042: one crash during the upgrade from 0.6.0 can stop the log (open)](N2042-a-crash-during-the-upgrade.md)
+- [N2043: two `remove`s left only a builder that had just died](N2043-a-successor-that-had-just-died.md)
+- [N2044: under load, a log node with slow syncs was never ready](N2044-slow-syncs-were-never-ready.md)
+- [N2045: two misleading messages (fixed in part)](N2045-two-misleading-messages.md)
 - [V1: imported state was in no archive](V1-imports-in-no-archive.md)
 - [V6: payments stopped when builders lost their one Ethereum node](V6-one-ethereum-node.md)
 - [V15: a needed record could be deleted in silence](V15-needed-record-deleted-in-silence.md)

@@ -68,7 +68,7 @@ pub fn migrate(data_dir: &Path, network: B256, known: &Revocations) -> Result<()
         ensure!(
             named.is_some() || known.covers(&list.revoked),
             "{} revokes keys, and does not say for which network. If this directory has always been this network's, copy the \
-             newest {REVOCATIONS_FILE} to beside config.toml. If not, empty it",
+             newest {REVOCATIONS_FILE} to beside config.toml. If not, empty the directory",
             path.display()
         );
         files::write_json(&path, &list.of(named.unwrap_or(network)))?;

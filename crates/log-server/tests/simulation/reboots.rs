@@ -175,6 +175,13 @@ fn nor_one_whose_keeper_was_vouched_for_and_has_since_met_the_voter() {
 }
 
 #[test]
+#[should_panic(expected = "N1670:")]
+fn known_n1670_nor_one_whose_keeper_was_vouched_for_while_it_ran() {
+    let run = async |dice| loses_a_frame(dice, Start::Vouched, false, true).await;
+    assert!(!for_seeds(seeds(0..6), run).contains(&true), "N1670: the log serves without a committed frame");
+}
+
+#[test]
 fn an_upgrade_needs_only_the_voters_that_the_log_has_been_using() {
     for_seeds(seeds(0..6), async |dice| {
         let (mut world, mut builder, logs) = quiet(dice.clone(), dice.pick(&[3, 5]), 0).await;
@@ -187,6 +194,18 @@ fn an_upgrade_needs_only_the_voters_that_the_log_has_been_using() {
             world.start(name);
             timeout(Duration::from_secs(10), builder.commit(SMALL)).await.expect("a commit");
         }
+    });
+}
+
+#[test]
+#[should_panic(expected = "N2042:")]
+fn known_n2042_an_upgrade_outlasts_the_crash_of_the_voter_that_was_told() {
+    crate::simulate(0, async |dice| {
+        let (mut world, mut builder, logs) = quiet(dice, 3, 0).await;
+        let [leader, voter, keeper] = &logs[..] else { unreachable!() };
+        restart_without_keeper(&mut world, Start::AfterUpgrade, [leader, voter, keeper]).await;
+        let commit = timeout(Duration::from_secs(10), builder.commit(SMALL)).await;
+        assert!(commit.is_ok(), "N2042: two voters of three do not serve");
     });
 }
 
@@ -233,5 +252,22 @@ fn a_voter_whose_keeper_has_died_names_it_and_goes_on_at_a_vouch() {
         world.calm();
         assert_waits(&world, voter, &format!("waits for {keeper}")).await;
         assert_eq!(world.vouch(&[keeper]).await.unwrap().branch, 0, "two proven disks have lost nothing");
+    });
+}
+
+#[test]
+fn a_node_whose_syncs_are_slow_is_ready_under_load() {
+    for_seeds(seeds(0..6), async |dice| {
+        let (world, mut builder, logs) = quiet(dice, 3, 0).await;
+        let slow = &logs[1];
+        world.ready[slow].wait().await;
+        world.disks[slow].lock().lag_ms = 1000;
+        let ask = async {
+            for _ in 0..5 {
+                sleep(Duration::from_secs(1)).await;
+                assert_eq!(world.ready[slow].ask().await, Ok(()));
+            }
+        };
+        under_load(&mut builder, ask).await;
     });
 }
