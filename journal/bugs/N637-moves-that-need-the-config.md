@@ -9,3 +9,5 @@
 | A node takes a host that another has left | It exits, saying that a port is used twice | Its own config still has the other there |
 
 There is no test but the finder's script.
+
+The gateway in the first move now gives receipts, probably since it reaches the builder through a voter when a link resets connections. So its expected failure is now a plain test, `a_builder_that_moves_before_its_first_start_…`. The other moves have none.

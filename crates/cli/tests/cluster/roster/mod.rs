@@ -237,8 +237,7 @@ fn voters_and_one_holder_from_backups_wait_for_its_twin() {
 }
 
 #[test]
-#[should_panic(expected = "N637:")]
-fn known_n637_a_builder_that_moves_before_its_first_start_is_reached_by_every_gateway() {
+fn a_builder_that_moves_before_its_first_start_is_reached_by_every_gateway() {
     let mut network = Machines::up("");
     let [builder, gateway] = &network.plan("builder gateway", "--add")[..] else { unreachable!() };
     let host = network.new_host();
@@ -253,7 +252,7 @@ fn known_n637_a_builder_that_moves_before_its_first_start_is_reached_by_every_ga
         sleep(Duration::from_secs(1));
         added.offer(&payment(2, 1, 3, 1)).is_some()
     };
-    assert!((0..5).any(is_served), "N637: the gateway that was planned with it gives no receipt");
+    assert!((0..5).any(is_served), "the gateway that was planned with it gives no receipt");
 }
 
 #[test]
