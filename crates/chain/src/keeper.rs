@@ -158,7 +158,8 @@ impl Keeper {
     async fn is_stranded(&self, placement: &Placement, stored: &Stored) -> bool {
         let (next, span) = (stored.slot + 1, self.settings.index_slots);
         let Ok(Ok(status)) = timeout(ASK_TIMEOUT, self.log.status()).await else { return false };
-        if stored.shards.is_empty() || next + span > status.finalized {
+        // That is 65,536 slots, the age from which records may be moved.
+        if stored.shards.is_empty() || next + span * span > status.finalized {
             return false;
         }
         // A copy that is this new is not stranded itself, so two never let go for each other.

@@ -86,6 +86,7 @@ pub struct Job<'a> {
     missing: Vec<Shard>,
     /// The shards that it has.
     held: Vec<Shard>,
+    can_replay: tokio::sync::OnceCell<bool>,
 }
 
 /// Whether these shards' part of a final record can be read now.
@@ -104,7 +105,17 @@ impl<'a> Job<'a> {
         settings.budget = settings.budget.holding(stored.holding().bytes);
         missing.retain(|&shard| !stored.is_made_of_tablets(shard));
         let (dir, history, held) = (stored.dir.clone(), stored.history.clone(), stored.shards.clone());
-        Self { keeper, log: &keeper.log, dir, history, duties, settings, missing, held }
+        Self {
+            keeper,
+            log: &keeper.log,
+            dir,
+            history,
+            duties,
+            settings,
+            missing,
+            held,
+            can_replay: Default::default(),
+        }
     }
 
     /// Gives all the missing shards at one slot. If the node has others, it has that slot or has just had it.
@@ -218,11 +229,16 @@ impl<'a> Job<'a> {
             }
         }
         // A replay waits for ever for a record, so it must not take the place of a snapshot that is only out of reach.
-        // Records are moved off oldest first.
         match out_of_reach {
-            Some(failure) if !can_read(self.log, 1, &[shard]).await => Err(failure),
+            Some(failure) if !self.can_replay(finalized).await => Err(failure),
             _ => Ok(None),
         }
+    }
+
+    /// Whether every record can be read now. Voters may have mended some of those that were moved off.
+    async fn can_replay(&self, finalized: Slot) -> bool {
+        let reads = stream::iter(1..=finalized).map(|slot| can_read(self.log, slot, &self.missing));
+        *self.can_replay.get_or_init(|| reads.buffered(RECORDS_AT_ONCE).all(std::future::ready)).await
     }
 
     /// A shard that is cut from an older snapshot has no verified root until its split, so it is replayed past that.

@@ -360,10 +360,10 @@ async fn a_snapshot_that_cannot_be_read_for_a_while_is_waited_for() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn so_is_one_that_cannot_be_read_for_long_if_the_first_record_is_gone() {
+async fn so_is_one_that_cannot_be_read_for_long_if_a_record_is_gone() {
     let mut rig = Rig::with_snapshots().await;
     rig.restore_log().await;
-    fs::remove_file(rig.archived().join(format!("{:012}.record", 1))).unwrap();
+    fs::remove_file(rig.archived().join(format!("{:012}.record", 3))).unwrap();
     let (state, aside) = make_leaves_unreadable(&rig);
     rig.launch("whole", GENESIS);
     // Longer than a job's retries.
@@ -381,7 +381,7 @@ async fn a_holder_that_was_away_while_its_next_record_was_moved_off_copies_its_s
     rig.advance(6).await;
     let last = rig.wait_for_final("right").await;
     rig.stop("right").await;
-    rig.advance(40).await;
+    rig.advance(75).await;
     rig.wait_for_final("whole").await;
     rig.stop("whole").await;
     // The voters then have old records only in the archive.
