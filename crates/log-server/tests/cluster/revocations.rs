@@ -109,6 +109,18 @@ async fn of_two_retirements_at_once_only_the_one_that_leaves_enough_is_made() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_holder_that_is_down_is_missed_though_shards_have_never_changed() {
+    let mut config = config(3);
+    config.nodes.retain(|node| node.role == Role::Log);
+    config.nodes.extend(specs(Role::Chain, 1));
+    config.nodes[3].shards =
+        flotilla_protocol::Shard::all(flotilla_protocol::Chain::new(1).unwrap(), 0).collect();
+    let log = start(config).await;
+    let releases = eventually("an answer", async || log.operator().releases().await.ok()).await;
+    assert!(releases.absent.contains(&"chain-0".into()), "{releases:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nor_does_one_that_is_down_count_as_a_successor() {
     assert_keeps_one_that_runs(false).await;
 }

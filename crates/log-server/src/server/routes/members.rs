@@ -23,10 +23,8 @@ pub(super) fn add(router: Router, voter: Arc<Voter>) -> Router {
         })
         .add(None, |voter, _, GetReleases| async move {
             let roster = voter.names_and_roles();
-            let (rules, placement) = voter.feed.read(|ledger| (ledger.rules(), ledger.placement().cloned()));
-            let holds_shards = |name: &str| {
-                placement.as_ref().and_then(|it| it.holder(name)).is_some_and(|it| !it.shards.is_empty())
-            };
+            let (rules, placement) = (voter.feed.read(|ledger| ledger.rules()), voter.placement());
+            let holds_shards = |name: &str| placement.holder(name).is_some_and(|it| !it.shards.is_empty());
             voter.lead(|presence, _| presence.attendance.releases(rules, &roster, holds_shards))
         })
         .0
