@@ -51,6 +51,11 @@ impl World<'_> {
         self.env
     }
 
+    fn read_randomness(&self) -> &Env {
+        self.state.has_read_randomness.set(true);
+        self.read_slot()
+    }
+
     pub fn account(&mut self, address: Address) -> AccountIndex {
         self.state.account(&mut self.source, self.chain, address)
     }
@@ -129,7 +134,7 @@ impl Host for World<'_> {
     }
 
     fn prevrandao(&self) -> Option<U256> {
-        Some(self.read_slot().prevrandao.into())
+        Some(self.read_randomness().prevrandao.into())
     }
 
     fn block_number(&self) -> U256 {
@@ -187,7 +192,7 @@ impl Host for World<'_> {
     }
 
     fn block_hash(&mut self, number: u64) -> Option<B256> {
-        Some((self.read_slot().ancestor_hash)(self.chain, number))
+        Some((self.read_randomness().ancestor_hash)(self.chain, number))
     }
 
     /// As in EIP-6780: only a contract that this transaction created is removed.

@@ -141,6 +141,11 @@ impl Machine {
         self.state.has_read_slot.get()
     }
 
+    /// Whether it read `prevrandao` or a block's hash, which differ on another branch.
+    pub fn has_read_randomness(&self) -> bool {
+        self.state.has_read_randomness.get()
+    }
+
     pub(crate) fn execute_tx(
         &mut self,
         env: &Env,

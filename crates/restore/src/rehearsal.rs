@@ -4,10 +4,12 @@
 //! new send that could change their results passes them.
 
 use crate::{error::Cause, owed::signed_entries, remains::Remains};
-use flotilla_machine::{Env, Error, Machine, Outcome, Overlay};
+use alloy_consensus::Transaction as _;
+use alloy_primitives::U256;
+use flotilla_machine::{Access, Env, Error, Machine, Outcome, Overlay, Touch};
 use flotilla_protocol::{
-    Batch, Chain, EncodedPart, Entry, Frame, FrameHeader, Grouped, Included, Key, Params, Part, RecordHeader,
-    RedoSource, Reorg, SignedEntry, SlotEnv, StateReader, Transaction, Value,
+    Batch, Chain, EncodedPart, Entry, Executed, Frame, FrameHeader, Grouped, Included, Key, Params, Part,
+    RecordHeader, RedoSource, Reorg, SignedEntry, SlotEnv, StateReader, Transaction, Value,
 };
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -57,6 +59,24 @@ fn results(parts: impl IntoIterator<Item = Part>) -> BTreeMap<u32, Vec<(Chain, E
         }
     }
     results
+}
+
+/// Whether its receipt shows what it did, so that the same receipt means the same effect. Coin that code moves and storage
+/// that is written with no log do not show.
+fn is_all_shown(transaction: &Transaction, executed: &Executed, access: &Access) -> bool {
+    let is_shown = |Touch { chain, key, before, after }: &Touch| match (key, after) {
+        (Key::Account(address), Some(after))
+            if (*chain, *address) != (transaction.home, transaction.signer) =>
+        {
+            let is_payee = (*chain, Some(*address)) == (transaction.home, transaction.envelope.to());
+            let paid =
+                if is_payee && executed.context.success { transaction.envelope.value() } else { U256::ZERO };
+            before.as_account().balance.checked_add(paid) == Some(after.as_account().balance)
+        }
+        (Key::Storage(..), Some(_)) => *key == transaction.sender().nonce_leaf() || !executed.logs.is_empty(),
+        _ => true,
+    };
+    access.touches.iter().all(is_shown)
 }
 
 pub struct Rehearsal {
@@ -182,14 +202,31 @@ impl Round<'_> {
         let (mut overlay, mut batch, mut places) =
             (Overlay::new(&self.state), Batch::default(), BTreeSet::new());
         let mut uses_fees = BTreeSet::new();
-        // A failed entry must never run.
-        for (place, entry) in entries.filter(|(_, entry)| entry.gas_used > 0) {
+        for (place, entry) in entries {
             let Some(transaction) = self.decode(&entry) else { continue };
-            let outcome = self.machine.execute(&env, &overlay, &transaction);
+            // A failed entry must never run, so it keeps its nonce used.
+            let has_failed = entry.gas_used == 0;
+            let outcome = match has_failed {
+                true => self.machine.fail(&env, &overlay, &transaction),
+                false => self.machine.execute(&env, &overlay, &transaction),
+            };
             let Some(Outcome { executed, access, .. }) = Self::noting_misses(&mut self.wanted, outcome)
             else {
                 continue;
             };
+            let can_keep = match has_failed {
+                // It would use up a gap's nonces too.
+                true => {
+                    transaction.sender().next_nonce(self.params.key_start(), &overlay)
+                        == Some(transaction.nonce())
+                }
+                false => {
+                    !self.machine.has_read_randomness() && is_all_shown(&transaction, &executed, &access)
+                }
+            };
+            if !can_keep {
+                continue;
+            }
             let included = Included {
                 transaction: transaction.into(),
                 executed: executed.into(),
@@ -214,5 +251,81 @@ impl Round<'_> {
         let (parts, body) = grouped.chains().iter().map(|chain| grouped.encode(chain)).unzip();
         let frame = Frame { header: FrameHeader { parts, ..old.header.clone() }, body }.into();
         (!places.is_empty()).then_some(Kept { frame, places })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use alloy_consensus::{SignableTransaction, TxEip1559, TxEnvelope};
+    use alloy_eips::Encodable2718;
+    use alloy_primitives::{Address, Bytes, Signature, bytes, keccak256};
+    use flotilla_protocol::{Account, Tip};
+
+    const SIGNER: Address = Address::repeat_byte(1);
+    const CONTRACT: Address = Address::repeat_byte(0xc0);
+
+    /// Whether a call of this code is kept, though the contract now holds less, and the signer's next nonce is 0.
+    fn is_kept(code: Bytes, nonce: u64, has_failed: bool) -> bool {
+        let (params, chain) = (Params::default(), Chain::new(1).unwrap());
+        let slot = RecordHeader::genesis(&params).child(0, 0);
+        let state = |held: u64| {
+            let contract = Account { balance: U256::from(held), code_hash: Some(keccak256(&code)), nonce: 1 };
+            let rich = Account { balance: U256::from(u64::MAX), ..Account::default() };
+            let mut state = Known::default();
+            state.write(
+                chain,
+                &[
+                    (Key::Account(SIGNER), Value::account(rich)),
+                    (Key::Account(CONTRACT), Value::account(contract)),
+                    (Key::Code(keccak256(&code)), Value::Code(code.clone())),
+                    (Key::Account(params.coinbase), Value::account(Account::default())),
+                    (Key::Storage(CONTRACT, U256::ZERO), Value::Word(U256::ZERO)),
+                ],
+            );
+            state
+        };
+        let (chain_id, max_fee_per_gas) = (chain.id(params.chain_ids), params.base_fee.into());
+        let unsigned = TxEip1559 {
+            chain_id,
+            nonce,
+            gas_limit: 100_000,
+            max_fee_per_gas,
+            to: CONTRACT.into(),
+            ..Default::default()
+        };
+        let raw = TxEnvelope::from(unsigned.into_signed(Signature::test_signature())).encoded_2718();
+        let transaction = Transaction::with_signer(raw.into(), SIGNER, params.chain_ids).unwrap();
+        let (mut machine, env) = (Machine::new(), Env::new(&params, &slot));
+        let outcome = match has_failed {
+            true => machine.fail(&env, &state(11), &transaction),
+            false => machine.execute(&env, &state(11), &transaction),
+        };
+        let executed = outcome.unwrap().executed.into();
+        let included = Included { transaction: transaction.into(), executed, revisions: has_failed.into() };
+        let grouped = Grouped::new(Batch { transactions: vec![included], ..Batch::default() }, 0);
+        let (parts, body) = grouped.chains().iter().map(|chain| grouped.encode(chain)).unzip();
+        let position = Tip::open(slot.clone(), params.chains).position();
+        let old = Frame { header: FrameHeader { epoch: 1, position, redo_cursor: 0, parts }, body };
+        let mut round = Round { params: &params, env: slot, machine, state: state(1), wanted: Keys::new() };
+        let kept = round.sift(&old, (0..).zip(signed_entries(&old)));
+        assert!(round.wanted.is_empty(), "{:?}", round.wanted);
+        kept.is_some()
+    }
+
+    #[test]
+    fn a_call_is_kept_only_if_its_receipt_shows_all_that_it_did() {
+        let [stores_and_logs, reads_the_time] = [bytes!("60015f555f5fa0"), bytes!("4250")];
+        assert!([stores_and_logs, reads_the_time].into_iter().all(|code| is_kept(code, 0, false)));
+        let [sweeps, stores_its_balance] = [bytes!("5f5f5f5f47335af1"), bytes!("475f55")];
+        let [reads_randomness, reads_a_hash] = [bytes!("4450"), bytes!("5f4050")];
+        for code in [sweeps, stores_its_balance, reads_randomness, reads_a_hash] {
+            assert!(!is_kept(code.clone(), 0, false), "{code}");
+        }
+    }
+
+    #[test]
+    fn a_failed_entry_stays_failed_unless_it_would_use_up_a_gap() {
+        assert_eq!([0, 1].map(|nonce| is_kept(bytes!("00"), nonce, true)), [true, false]);
     }
 }

@@ -33,6 +33,7 @@ pub(crate) struct State {
     pub journal: Journal,
     /// Whether it has asked for anything that differs from one slot to the next.
     pub has_read_slot: Cell<bool>,
+    pub has_read_randomness: Cell<bool>,
     codes_read: Table<(Chain, B256), Value>,
     undo: Vec<Undo>,
     /// Once the transaction has ended.
@@ -110,11 +111,13 @@ impl State {
             logs,
             journal,
             has_read_slot,
+            has_read_randomness,
             codes_read,
             undo,
             payments,
         } = self;
         has_read_slot.set(false);
+        has_read_randomness.set(false);
         accounts.clear();
         slots.clear();
         transient.clear();
