@@ -19,3 +19,5 @@ The rest cannot be fixed. Code 4 from every gateway that is behind would close i
 **Resends.** A send with `resend` now waits up to 1 s for its gateway to catch up, and otherwise gets code 4. That costs each such refusal one more round trip to the log, shared by its batch. A gateway that is over 1 s behind still refuses with `gateway_behind`, since every resend would be in doubt with no fault. Copies without `resend` are as before: they cannot be told from new sends, whose refusals are promised in 100 ms. The test is `a_resend_is_refused_only_once_the_gateway_has_caught_up`.
 
 **Why it is a limit.** The harm needs a client that takes one gateway's refusal for the fate of a copy that it sent to another. Take two runs. In one that copy commits just before the refusing gateway's last look, and in the other just after it. A perfect look, even at a voter, changes only the first. The client has no receipt yet in either, so it gets the same refusal in the second, and pays twice if it signs anew. So no lookup makes that client safe, and one that sends the same bytes again is safe already. [The manual](../../docs/reference/errors.md#refusals-and-resends) has the limit.
+
+It stays among the known issues all the same, with `known_n542_…`: asking a voter would narrow it, and has not been built.

@@ -34,7 +34,7 @@ pub use layers::{Gone, Point};
 pub use pacing::Urgency;
 pub use pieces::{join_pages, join_pieces};
 pub use relay::add_relay_routes;
-pub use shards::{FetchError, Fetched, Shards, Unfetched};
+pub use shards::{FetchError, Fetched, SLOW_ANSWER, Shards, Unfetched, wait_while_well};
 pub use shared::{LoadError, SharedView, Snapshot};
 pub use table::{Census, Writer, Written};
 pub use vetting::{Distrust, Lineage, Trust, Vetter};

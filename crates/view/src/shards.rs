@@ -21,8 +21,8 @@ use flotilla_protocol::{
     },
 };
 use futures::{
-    Stream, TryFutureExt, TryStreamExt,
-    future::{BoxFuture, select},
+    FutureExt, Stream, TryFutureExt, TryStreamExt,
+    future::{BoxFuture, FusedFuture, select},
     stream,
 };
 use parking_lot::Mutex;
@@ -56,6 +56,16 @@ const PART: Waits = Waits { hedge: None, ..BLOCK };
 /// For each piece of a witness. The node may still be working on the first.
 const WITNESS: Waits = Waits { hedge: Some(Duration::from_millis(1500)), give_up: Duration::from_secs(20) };
 const BEHIND_RETRY: Duration = Duration::from_millis(100);
+/// How much longer an answer is awaited from nodes that are slow, and not silent.
+pub const SLOW_ANSWER: Duration = Duration::from_secs(3);
+
+/// Ends at `deadline`, or up to [`SLOW_ANSWER`] later for as long as the source of an answer `is_well`.
+pub async fn wait_while_well(deadline: tokio::time::Instant, is_well: impl Fn() -> bool) {
+    tokio::time::sleep_until(deadline).await;
+    while is_well() && deadline.elapsed() < SLOW_ANSWER {
+        tokio::time::sleep(BEHIND_RETRY).await;
+    }
+}
 
 /// Why no copy answered: a node's own reason if any gave one, or else the last failure.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -238,6 +248,7 @@ impl Shards {
     }
 
     /// The same for many, at less cost. Each that fails or is late gives `None`.
+    /// It waits past the `deadline` only while every shard answers its polls.
     pub async fn locate_all(
         &self,
         sought: impl Iterator<Item = Sought>,
@@ -253,11 +264,14 @@ impl Shards {
             })
         };
         let answers = Vec::from_iter(sought.map(begin));
-        let (mut late, mut sightings) =
-            (std::pin::pin!(tokio::time::sleep_until(deadline)), Vec::with_capacity(answers.len()));
+        let (mut late, mut sightings) = (
+            std::pin::pin!(wait_while_well(deadline, || self.were_all_reached()).fuse()),
+            Vec::with_capacity(answers.len()),
+        );
         for mut answer in answers {
             // Most come together, and polling each would use up the task's budget.
             let answer = match answer.try_recv() {
+                Err(tokio::sync::oneshot::error::TryRecvError::Empty) if late.is_terminated() => None,
                 Err(tokio::sync::oneshot::error::TryRecvError::Empty) => tokio::select! {
                     biased;
                     answer = answer => answer.ok(),
@@ -387,6 +401,20 @@ impl FetchError {
             (_, Self::NoCopy(_))
             | (Self::Refused { .. } | Self::Distrusted { .. }, Self::Unreachable { .. }) => self,
             _ => later,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_answer_is_awaited_longer_than_a_silent_one() {
+        for (well_for, waited) in [(0, 1_000), (2_500, 2_500), (60_000, 4_000)] {
+            let start = tokio::time::Instant::now();
+            wait_while_well(start + Duration::from_secs(1), || start.elapsed().as_millis() < well_for).await;
+            assert_eq!(start.elapsed().as_millis(), waited);
         }
     }
 }

@@ -98,7 +98,7 @@ impl Sender {
             .collect()
     }
 
-    /// Answers within [`limits::SCREEN_TIME`] on a full gateway, whose caller has looked in the ledger.
+    /// Answers within [`limits::SCREEN_TIME`] on a full gateway, unless shards are only slow. Its caller has looked in the ledger.
     pub(super) async fn screen_batch(self: Arc<Self>, batch: Vec<Shed>) -> Vec<Seen> {
         let deadline = Instant::now() + limits::SCREEN_TIME;
         let stored = async {
@@ -176,6 +176,17 @@ mod tests {
             assert_eq!(with_newest(&batch, ready(vec![Seen::No]), sleep(lag), || has_passed).await, [seen]);
             assert_eq!(asked.elapsed(), lag.min(limits::SCREEN_LAG));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "N542")]
+    async fn known_n542_a_copy_without_resend_is_found_by_a_gateway_that_is_behind() {
+        let (batch, asked, lag) =
+            ([(Chain::new(1).unwrap(), TxHash::ZERO)], Instant::now(), 2 * limits::SCREEN_LAG);
+        let seen =
+            with_newest(&batch, ready(vec![Seen::No]), sleep(lag), || |_: &TxHash| asked.elapsed() >= lag)
+                .await;
+        assert_ne!(seen, [Seen::No], "N542");
     }
 
     #[tokio::test(start_paused = true)]

@@ -19,6 +19,7 @@ use flotilla_protocol::{
     cluster::{NodeSpec, Role},
     rpc::Request,
 };
+use flotilla_view::{SLOW_ANSWER, wait_while_well};
 use futures::future::{OptionFuture, join_all};
 use messages::{Find, Found, Health, Probe, Screen};
 use parking_lot::Mutex;
@@ -121,8 +122,12 @@ impl Upstream {
             return Vec::new();
         }
         let wait = limits::SCREEN_TIME + PROBE_INTERVAL;
-        let call = |peer: Peer| async move { peer.call(&Screen(batch), wait).await.ok() };
-        self.with_chosen(call).await.unwrap_or_default()
+        let call = |peer: Peer| async move { peer.call(&Screen(batch), wait + SLOW_ANSWER).await.ok() };
+        tokio::select! {
+            biased;
+            seen = self.with_chosen(call) => seen.unwrap_or_default(),
+            () = wait_while_well(tokio::time::Instant::now() + wait, || self.is_well()) => Vec::new(),
+        }
     }
 
     async fn survey(&self) -> Vec<(Peer, Health)> {
