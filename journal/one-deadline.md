@@ -8,7 +8,7 @@
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| A redo of 2 to 7 s | Refuse what has waited for 1.7 s | Allow refusals 10 s, which weakens promise 8. A better forecast cannot foresee the next fault |
+| A redo of 2 to 7 s | Refuse what has waited for 1.4 s | Allow refusals 10 s, which weakens promise 8. A better forecast cannot foresee the next fault |
 | Copies | They share a seat, found by hash. None is refused while one is in an unconfirmed frame, and otherwise all are refused together | A seat for each. A resend would be refused while its first copy was on its way to the log |
 | A send that is on offer at its deadline | It is marked, and gets no further turn | Leaving it. One that every frame throttles is nearly always on offer |
 | Telling the pool | A list of each sender's lowest refused nonce, and a check wherever a nonce is contested | Only the list. A sender that is on offer misses it, and the client's new transaction would get `replacement transaction underpriced` |
@@ -18,9 +18,28 @@
 
 The forecast is gone, since `retryAfterMs` never used it. Gateways still refuse what they have not forwarded, because only they have it.
 
+## Measured
+
+f08e8c05 and c6abafa0 took turns on 32 cores that ran nothing else, with three seeds. No answer was wrong, and all twelve runs still failed `check`.
+
+| | Before | After |
+|---|---|---|
+| `pile-up.toml`: outcomes' p99 | 7.2, 8.2 and 4.5 s | 1.9, 1.8 and 1.9 s |
+| `slow-refusal` | 4, 3 and 1 | None |
+| `slow-outcome` | 37, 1,839 and 0 | 0, 126 and 14,597 |
+| `collapsed` | 0, 1 and 1 | 1 in each |
+| Final tx/s | 26,300, 32,200 and 33,100 | 30,000, 30,200 and 29,300 |
+| `makers.toml`: the redo | 3.5 to 3.8 s | 4.0 to 4.8 s |
+| Final tx/s | 49,300 to 49,500 | 46,800 to 48,300 |
+| `priority-shed`, all of them expiries | 189, 1,792 and 1,893 | 22, 2,094 and 160 |
+| `slow-refusal` | 1, 6 and 8 | 6, 5 and 4 |
+| `slow-outcome` | 0, 0 and 16 | 400,591, 0 and 0 ([N1864](bugs/N1864-late-outcomes-at-twice-capacity.md)) |
+
+The deadline in a redo was then 1.7 s, and in `makers.toml` a quarter of its refusals reached their clients after 2.15 to 2.32 s. So it is now 1.4 s, which these runs do not show. The redo is probably slower because a long queue no longer gives it turns of a second.
+
 ## Cost
 
-- A redo of over 1.7 s refuses sends that it used to serve, and so does a takeover whose trial ends after that.
+- A redo of over 1.4 s refuses sends that it used to serve, and so does a takeover whose trial ends after that.
 - Each send takes an allocation and an entry in a table off the execution thread, and two uncontended locks on it.
 
 ## What it does not mend

@@ -181,7 +181,7 @@ async fn keep_time(
     has_time: watch::Sender<bool>,
     condition: Condition,
 ) -> ! {
-    let mut has_warned = false;
+    let (mut has_warned, mut last) = (false, None);
     loop {
         let (uptime_before, asked_at) = (uptime(), Instant::now());
         let answer = log.time().await;
@@ -190,7 +190,9 @@ async fn keep_time(
             // The machine was suspended meanwhile, so the answer's age is unknown.
             Ok(Ok(_)) if uptime - uptime_before > read_at - asked_at + CLOCK_INTERVAL => continue,
             Ok(Ok(time)) => {
-                _ = sequencer.send(Input::Time(Clock { time, read_at, uptime })).await;
+                let clock = Clock { time, read_at, uptime }.after(read_at - asked_at, last);
+                last = Some(clock);
+                _ = sequencer.send(Input::Time(clock)).await;
                 has_time.send_replace(true);
                 condition.set(None);
                 has_warned = false;

@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 const LOG_STALL: Duration = Duration::from_millis(400);
 /// A redo counts as a fault for this long after its reorg. With the recovery, that ends inside promise 8's 10 s.
 const FAULT: Duration = Duration::from_secs(6);
+/// Gateways fall this far behind the log in a redo, and must catch up to pass a refusal on.
+const GATEWAYS_LAG: Duration = Duration::from_millis(300);
 /// A redo that has work to do gets this long between two frames of new transactions, which take a third of that.
 const TURN: Duration = Duration::from_millis(30);
 /// The same while sends queue. Many that try to pass must then run again after the redo.
@@ -44,8 +46,11 @@ impl Term {
         });
     }
 
-    /// How long a send may wait for its turn. What a loaded log is adding to each commit comes out of that.
+    /// How long a send may wait for its turn. What a redo or a loaded log is adding to each answer comes out of that.
     fn deadline(&self, now: Instant) -> Duration {
+        if self.run.redo.is_some() && self.gauge.is_recovering(now) {
+            return self.gauge.deadline(now).saturating_sub(GATEWAYS_LAG);
+        }
         let slow_since = self.outbox.waiting_since().map(|since| since + self.gauge.tuning.prompt_path);
         let counted =
             slow_since.filter(|at| *at < now && !self.gauge.is_recovering(now) && self.is_log_loaded());

@@ -178,7 +178,11 @@ fn a_redo_of_720_calls_that_steer_each_others_keys_ends_in_ten_seconds_and_so_an
     bench.submit([&owed[719].0]);
     assert_eq!(bench.finish(&owed).len(), owed.len());
     assert!(bench.now - start <= Duration::from_secs(10), "it took {:?}", bench.now - start);
-    assert!(!bench.refusals.contains(&Refusal::AwaitsRedo));
+    assert!(
+        bench.refusals.iter().all(|it| matches!(it, Refusal::NonceTooLow { .. })),
+        "{:?}",
+        bench.refusals
+    );
 }
 
 /// Three from each of 240 users.
