@@ -151,9 +151,11 @@ fn make_missing_keys(dir: &ClusterDir, cluster: &Cluster, revoked: &[String]) ->
         );
         ensure!(!dir.holds_key_of(name), "keys/{name}.pem exists; `flotilla revoke --reissue` replaces it");
     }
-    dir.write_targets(cluster)?;
     let has_key = |node: &NodeSpec| dir.holds_key_of(&node.name);
     let is_offline = !dir.holds_key_of("authority") && dir.holds_key_of(OPERATOR);
+    if is_offline {
+        dir.write_targets(cluster)?;
+    }
     if revoked.is_empty() && is_offline && !cluster.nodes.iter().any(has_key) {
         eprintln!("targets.json is up to date. No key is made, since keys/ has only the operator's.");
         return Ok(());
