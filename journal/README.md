@@ -162,6 +162,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [A bridge to Ethereum](bridge.md)
 - [The bridge's keys and freezes](bridge-keys-and-freezes.md)
 - [How the bridge reads and sends on Ethereum](bridge-reads-and-sends.md)
+- [Limits of the bridge that no fix removes](limits-of-the-bridge.md)
+- [Signing the index](signed-index.md)
 - [Which copy of a send succeeds](which-copy-succeeds.md)
 - [One rule of freshness](one-rule-of-freshness.md)
 - [A slow gateway, voter or link](standing-aside.md)

@@ -600,7 +600,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N702: two equal commands on a stale node shared a receipt, once in a million](N702-a-salt-of-20-bits.md)
 - [N880: by default, attesters relied on an archive that the operator could delete (fixed in part)](N880-attesters-relied-on-the-operators-archive.md)
 - [N921: attesters with a follower signed slots that were not archived](N921-followers-signed-unarchived-slots.md)
-- [N1176: gateways gave cross-chain sends and priority calls a storm's weight (in part)](N1176-windows-ignored-shares.md)
+- [N1176, N1074: gateways gave cross-chain sends and priority calls less than their share](N1176-windows-ignored-shares.md)
 - [N1240: a builder that lacked cores kept its job](N1240-starved-builder.md)
 - [N1242: in a surge, a one-core gateway serves under half of its capacity, or refuses slowly](N1242-refusals-take-half-a-core.md)
 - [N1300: viem gave a waiting keyed send another key's receipt](N1300-viem-gives-another-keys-receipt.md)
@@ -674,8 +674,8 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1604: a new call passed a redo, and read a value that a remaining transaction overwrote](N1604-call-passes-the-redo.md)
 - [N1501: a redo's overlapping frames deposed a healthy builder](N1501-redo-deposes-the-builder.md)
 - [N1583: a redo of heavy calls took two to three times as long as their slots had](N1583-heavy-redo.md)
-- [N1620, N1628: Foundry takes a receipt for a sealed block (open)](N1620-foundry-meets-an-open-block.md)
-- [N1627: web3.py throws at every event of `flotilla_executedReceipts` (open)](N1627-web3py-cannot-read-the-receipt-feed.md)
+- [N1620, N1628: Foundry takes a receipt for a sealed block](N1620-foundry-meets-an-open-block.md)
+- [N1627: web3.py throws at every event of `flotilla_executedReceipts`](N1627-web3py-cannot-read-the-receipt-feed.md)
 - [N1331: a history server whose stores had both stopped said that there was no more](N1331-frozen-history-says-it-is-current.md)
 - [N1332: `import` took a height below the dump's](N1332-import-below-the-dumps-height.md)
 - [N1334: `plan` took another spelling for another zone or host](N1334-plan-takes-spellings-for-zones.md)
@@ -688,26 +688,26 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1629: a follower that knew it was behind gave address lists and the fee as current](N1629-stale-follower-lists-as-current.md)
 - [N1840: a seed of the log's simulation could take another course](N1840-log-seed-does-not-repeat.md)
 - [N1647: after a long stop, attesters vetoed the checkpoint that they had just signed](N1647-true-checkpoint-vetoed-after-a-stop.md)
-- [N1649: replacing a bridged network's archive stops its checkpoints (open)](N1649-replaced-archive-stops-checkpoints.md)
+- [N1649: replacing a bridged network's archive stopped its checkpoints](N1649-replaced-archive-stops-checkpoints.md)
 - [N1651: after final slots are given up, attesters that read an immutable copy never sign again (open)](N1651-immutable-copy-after-a-restore.md)
-- [N1722: one old export that cannot be rebuilt stops the filling of every later gap (open)](N1722-one-lost-export-stops-gap-filling.md)
+- [N1722: one old export that cannot be rebuilt stops the filling of every later gap](N1722-one-lost-export-stops-gap-filling.md)
 - [N1731: after a lone archive was replaced, attesters with followers signed no more](N1731-lost-archive-stops-attesters.md)
 - [N1732: `withdraw --force` said that it was safe to send again after its exit had paid](N1732-lost-post-pays-twice.md)
 - [N1740 to N1742: races in the bridge's own tests](N1740-races-in-the-bridges-tests.md)
-- [N1750: in a surge, sends with `resend` are refused more slowly (open)](N1750-marked-refusals-are-slow.md)
-- [N1751: a send could succeed after its `expiresAtMs` (open)](N1751-copy-outlives-its-expiry.md)
-- [N1752: viem's wait for a receipt throws in a redo of over 70 s (open)](N1752-viem-throws-in-a-long-redo.md)
+- [N1750: in a surge, sends with `resend` are refused more slowly](N1750-marked-refusals-are-slow.md)
+- [N1751: a send could succeed after its `expiresAtMs`](N1751-copy-outlives-its-expiry.md)
+- [N1752: viem's wait for a receipt throws in a redo of over 70 s](N1752-viem-throws-in-a-long-redo.md)
 - [N1760: the newest disk came back, lost the election, and was overwritten](N1760-put-back-disk-loses-the-election.md)
-- [N1761: a reboot just after the leader dies can stop receipts for 12 s (open)](N1761-reboot-after-the-leader-dies.md)
+- [N1761: a reboot just after the leader dies can stop receipts for 12 s](N1761-reboot-after-the-leader-dies.md)
 - [N1770: a planted fault outlived its builder's term](N1770-planted-fault-outlives-its-term.md)
 - [N1771: one voter asked for a vouch while the others served](N1771-lone-voter-waits-for-builders.md)
 - [N1772: a vote's call ran out before its round did](N1772-vote-expires-within-its-round.md)
 - [V2: a restore from the archive alone forgot the priority calls](V2-archive-lacks-priority-calls.md)
-- [N1780: a voter with a hung disk and the longest log stops a healthy majority (open)](N1780-hung-voter-with-the-longest-log.md)
+- [N1780: a voter with a hung disk and the longest log stops a healthy majority](N1780-hung-voter-with-the-longest-log.md)
 - [N1781: races in four tests (two causes not confirmed)](N1781-races-in-four-tests.md)
 - [N1603: one reorg with a competitor stopped a redo for good](N1603-one-reorg-deadlocks-a-redo.md)
 - [N1626: a URL of another chain made the package say "dropped" of a payment that was then made](N1626-another-chains-url-proves-a-drop.md)
-- [N1743, N1744: gaps in a replaced archive (open)](N1743-gaps-in-a-replaced-archive.md)
+- [N1743, N1744: gaps in a replaced archive (N1743 is open)](N1743-gaps-in-a-replaced-archive.md)
 - [N1850: two tests looked for the archive's folder as soon as a slot was final](N1850-tests-expect-the-archive-at-finality.md)
 - [N1851: a test's cut-off chain node still told the others where it was](N1851-cut-off-node-gossips-its-port.md)
 - [N1852: tests waited for a block whose `stateRoot` is from before the index](N1852-block-needs-roots-before-the-index.md)
@@ -719,10 +719,10 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1860: after a vouch, the log can take over 10 s to serve (open)](N1860-slow-start-after-a-vouch.md)
 - [N1880: with a slow store, a history server said that it was current while 67 s behind](N1880-slow-store-passes-for-current.md)
 - [N1881: a move of the log's leader took out the gateway beside the old one](N1881-moved-leader-takes-a-gateway-out.md)
-- [N1882: if the other gateways die while one stands aside, none is ready for 3 s (open)](N1882-no-gateway-ready-for-3-s.md)
-- [N1883, N1884: a history server can refuse though it has every final block (open)](N1883-history-server-refuses-while-current.md)
+- [N1882: if the other gateways die while one stands aside, none is ready for 3 s](N1882-no-gateway-ready-for-3-s.md)
+- [N1883, N1884: a history server can refuse though it has every final block (N1883 is open)](N1883-history-server-refuses-while-current.md)
 - [N1885: `import` refused a dump whose `block` was a number](N1885-import-refuses-a-plain-block.md)
-- [N1886: `plan` takes other spellings of a zone or host for another (open)](N1886-zones-that-differ-in-punctuation.md)
+- [N1886: `plan` takes other spellings of a zone or host for another](N1886-zones-that-differ-in-punctuation.md)
 - [N1861: a subscriber beside 256 unread ones did not get all its logs, once (open)](N1861-subscriber-lacked-logs-once.md)
 - [N1862: in narrow groups, the slowest cold reads take a little longer than they did (open)](N1862-narrow-groups-tail.md)
 - [N1863: a test of a forked log left a witness running](N1863-test-left-a-witness-running.md)
@@ -766,3 +766,20 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [V6: payments stopped when builders lost their one Ethereum node](V6-one-ethereum-node.md)
 - [V15: a needed record could be deleted in silence](V15-needed-record-deleted-in-silence.md)
 - [V16: a redo across the upgrade to 0.6.0 can change a result (open)](V16-redo-across-the-cutover.md)
+- [N1301: the manual's queries gave no rows in DuckDB 1.5](N1301-duckdb-finds-nothing.md)
+- [N1306: a maker's quotes used up the quota of its cancels](N1306-quotes-used-up-cancels-quota.md)
+- [N1315: two publishers listed all exports at each slot on R2 and GCS](N1315-two-publishers-listed-everything.md)
+- [N1320: a thread's niceness was set, and not added](N1320-niceness-was-set-not-added.md)
+- [N1352, N1465, N1353: a page cost its whole slot, and a receipt its whole block](N1352-a-page-cost-its-whole-slot.md)
+- [N1467, N1342: `index --from` said `ready` and mended nothing](N1467-index-from-mended-nothing.md)
+- [N1902: with no fault, slow chain nodes left refusals in doubt](N1902-slow-shards-left-refusals-in-doubt.md)
+- [N2000: an export's signature covers only its record (open)](N2000-a-signature-covers-only-the-record.md)
+- [N2001: a replay holds its whole slot (open)](N2001-a-replay-holds-its-whole-slot.md)
+- [N2020: after a short pause, the builder ran sends that had already expired](N2020-late-answer-set-the-clock-back.md)
+- [N2021: a trickle of priority calls keeps a long call from ever running (open)](N2021-priority-calls-starve-a-long-call.md)
+- [N2060: a restore with a gap forgot a failed entry, so a payment could be made twice (in part)](N2060-restore-forgot-a-failed-entry.md)
+- [N2061, N2062: a restore kept calls whose effects had changed](N2061-kept-call-paid-another-amount.md)
+- [N2063: an attester whose key came through a pipe exits when the archives change (open)](N2063-attester-restart-loses-a-piped-key.md)
+- [N2081 to N2083: adopting 0.6.0's index, and reissuing the operator's key (open)](N2081-adopting-an-index.md)
+- [V4: publishers needed the operator's key](V4-publishers-had-the-operators-key.md)
+- [V5: auditors, indexers and history servers believed whoever could write to their bucket](V5-buckets-were-trusted.md)

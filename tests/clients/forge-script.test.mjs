@@ -29,7 +29,8 @@ test("forge script sees a payment whose block was still open, on both kinds of g
   writeFileSync(join(cwd, "foundry.toml"), `[profile.default]\nsolc = ${JSON.stringify(join(import.meta.dirname, "solc.mjs"))}\noffline = true\n`);
   writeFileSync(join(cwd, "Look.s.sol"), "pragma solidity ^0.8.20; contract Look { function run(address at) external view returns (uint256 held) { return at.balance; } }");
   await run(binary("forge"), ["build", "Look.s.sol"], { cwd });
-  for (const gateway of [0, 2]) {
+  // A seal may fall between the two steps, and hide the bug once.
+  for (const gateway of [0, 2, 0, 2, 0, 2]) {
     await reached("latest", BigInt(await rpc(1, "eth_blockNumber")) + 1n);
     const { address } = await newUser(1);
     const { stdout } = await run(binary("forge"), ["script", "Look.s.sol", "--sig", "run(address)", address, "--rpc-url", urlAt(gateway, 1)], { cwd });
@@ -39,8 +40,8 @@ test("forge script sees a payment whose block was still open, on both kinds of g
 
 test("cast send waits for its confirmations", { skip }, async () => {
   const { key, address } = await newUser(1);
-  const { stdout } = await run(binary("cast"), ["send", address, "--confirmations", "2", "--json", "--rpc-url", urlAt(2, 1), "--private-key", key]);
+  const { stdout } = await run(binary("cast"), ["send", address, "--confirmations", "4", "--json", "--rpc-url", urlAt(2, 1), "--private-key", key]);
   const { status, blockNumber } = JSON.parse(stdout);
   assert.equal(status, "0x1");
-  assert.ok((await rpc(1, "eth_blockNumber")) - blockNumber + 1 >= 2);
+  assert.ok((await rpc(1, "eth_blockNumber")) - blockNumber + 1 >= 4);
 });

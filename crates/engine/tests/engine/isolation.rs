@@ -159,6 +159,21 @@ fn a_preferred_transaction_waits_for_no_reservation() {
 }
 
 #[test]
+#[should_panic(expected = "N2021:")]
+fn known_n2021_a_long_transaction_is_included_though_preferred_ones_keep_writing_its_keys() {
+    let duel = &mut duel();
+    duel.install(HOME, OTHER, &asm().ops(&[PUSH0; 5]).address(GRINDER).push(30_000).ops(&[CALL]).0, 0);
+    let long = send(duel, 0, GRINDER, TX_GAS_CAP);
+    let is_included = (0..20).any(|_| {
+        let short = send(duel, 1, OTHER, 100_000);
+        duel.parallel.prefer(vec![short.hash]);
+        assert_eq!(frame(duel, &[short], FREE), []);
+        frame(duel, std::slice::from_ref(&long), FREE).is_empty()
+    });
+    assert!(is_included, "N2021: each of its runs went stale");
+}
+
+#[test]
 fn a_long_transaction_does_not_reserve_the_fee_recipient() {
     let duel = &mut duel();
     duel.install(HOME, OTHER, &asm().ops(&[PUSH0; 5]).address(GRINDER).push(30_000).ops(&[CALL]).0, 0);
