@@ -772,7 +772,7 @@ A file for each: who found it, how it showed, its cause, the fix with the attemp
 - [N1320: a thread's niceness was set, and not added](N1320-niceness-was-set-not-added.md)
 - [N1352, N1465, N1353: a page cost its whole slot, and a receipt its whole block](N1352-a-page-cost-its-whole-slot.md)
 - [N1467, N1342: `index --from` said `ready` and mended nothing](N1467-index-from-mended-nothing.md)
-- [N1902: with no fault, slow chain nodes left refusals in doubt](N1902-slow-shards-left-refusals-in-doubt.md)
+- [N1902, N1903: with no fault, slow nodes left refusals in doubt](N1902-slow-shards-left-refusals-in-doubt.md)
 - [N2000: an export's signature covers only its record (open)](N2000-a-signature-covers-only-the-record.md)
 - [N2001: a replay holds its whole slot (open)](N2001-a-replay-holds-its-whole-slot.md)
 - [N2020: after a short pause, the builder ran sends that had already expired](N2020-late-answer-set-the-clock-back.md)

@@ -25,6 +25,7 @@ pub struct Lag {
     is_far_behind: AtomicBool,
     /// What the last probe found.
     latest: Mutex<Duration>,
+    probed_at: Mutex<Option<Instant>>,
     /// The follower has applied everything that the log had committed at this time.
     current_at: Mutex<Instant>,
 }
@@ -35,6 +36,7 @@ impl Default for Lag {
             has_caught_up: false.into(),
             is_far_behind: false.into(),
             latest: Mutex::default(),
+            probed_at: Mutex::default(),
             current_at: Instant::now().into(),
         }
     }
@@ -49,6 +51,11 @@ impl Lag {
     /// Whether it is known to be over [`FOLLOWER_LAG`].
     pub fn is_long(&self) -> bool {
         *self.latest.lock() >= FOLLOWER_LAG
+    }
+
+    /// Whether a probe has just ended, so that the log is not silent. A lag that is near the limit is neither short nor long.
+    pub fn is_measured(&self) -> bool {
+        self.probed_at.lock().is_some_and(|at| at.elapsed() < FOLLOWER_LAG / 2)
     }
 
     /// Whether it is known to be over [`FEED_STALL`].
@@ -130,7 +137,7 @@ impl Lag {
         let mut short_in_a_row = 0;
         loop {
             if let Some((started, lag)) = probes.next().await.flatten() {
-                *self.latest.lock() = lag;
+                (*self.latest.lock(), *self.probed_at.lock()) = (lag, Some(Instant::now()));
                 if lag < FOLLOWER_LAG {
                     *self.current_at.lock() = started;
                 }
@@ -198,6 +205,25 @@ mod tests {
         };
         tokio::select! {
             never = lag.watch(|| async { Some(sleep(*behind.lock())) }) => match never {},
+            () = check => {}
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lag_that_is_neither_short_nor_long_is_told_from_a_silent_log() {
+        let (lag, began, silent_from) = (Lag::default(), Instant::now(), Duration::from_secs(5));
+        let check = async {
+            sleep(2 * FOLLOWER_LAG).await;
+            while lag.is_short() {
+                sleep(Duration::from_millis(7)).await;
+            }
+            assert!(!lag.is_long() && lag.is_measured() && began.elapsed() < silent_from);
+            sleep(silent_from).await;
+            assert!(!lag.is_measured());
+        };
+        let ask = || async { (began.elapsed() < silent_from).then(|| sleep(Duration::from_millis(980))) };
+        tokio::select! {
+            never = lag.watch(ask) => match never {},
             () = check => {}
         }
     }

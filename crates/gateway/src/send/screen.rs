@@ -119,7 +119,7 @@ impl Sender {
     async fn final_slot_to_cover(&self) -> Option<Slot> {
         if self.is_current() {
             Some(0)
-        } else if self.lag.is_long() {
+        } else if self.lag.is_long() || self.lag.is_measured() {
             Some(self.mirror.log().status().await.ok()?.finalized)
         } else {
             None
